@@ -21,12 +21,6 @@ std::optional<Duration> quorum_age_in(const wire::Calls::Answer& hello) {
   return decode<std::uint32_t>(hello.fields->at("quorum_seen_ms_ago")).value_or(UINT32_MAX) * 1ms;
 }
 
-// Empty once the node has registered with the catalog. Until then, whether it has looked for it in vain.
-std::optional<bool> shut_out_in(const wire::Calls::Answer& hello) {
-  if (!hello.fields->contains("shut_out")) return {};
-  return hello.fields->at("shut_out") == true;
-}
-
 }  // namespace
 
 bool lacks_controller(const wire::Calls::Answer& hello) {
@@ -61,7 +55,7 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
   heard_ |= answer && answer->fields;
   if (answer && (asked_.extract(answer->peer.address).mapped() != Sign::greeted || !answer->fields)) {
     patient_until_ = {};
-    if (const auto seen = quorum_seen_at_.extract(answer->peer.address); seen && answer->fields)
+    if (const auto seen = sightings_.extract(answer->peer.address); seen && answer->fields)
       answered_with_quorum_ |= runtime_.now() - seen.mapped() < 3 * kBusyDelay;
     return answer;
   }
@@ -79,27 +73,13 @@ std::optional<wire::Calls::Answer> Attempts::await(Time deadline) {
   return std::nullopt;
 }
 
-bool Attempts::excuse_foretold() const {
-  return count(Sign::alive) == 0 &&
-         std::ranges::any_of(shut_out_, [&](const std::string& address) { return asked_.contains(address); });
-}
-
-bool Attempts::cluster_is_starting() const {
-  const auto starts = [&](const std::string& address) { return starting_.contains(address); };
-  return std::ranges::all_of(asked_ | std::views::keys, starts) &&
-         std::ranges::count(starting_ | std::views::values, true) >= 2;
+bool Attempts::all_starting() const {
+  return any() && std::ranges::includes(starting_, asked_ | std::views::keys);
 }
 
 bool Attempts::note_start(const wire::Calls::Answer& hello) {
   starting_.erase(hello.peer.address);
-  if (!hello.fields->contains("starting")) return false;
-  starting_[hello.peer.address] = std::ranges::count(voters_in(hello), hello.peer.address) > 0;
-  return true;
-}
-
-Time Attempts::quorum_seen_at() const {
-  if (answered_with_quorum_ || quorum_seen_at_.empty()) return {};
-  return std::ranges::max(quorum_seen_at_ | std::views::values);
+  return hello.fields->contains("starting") && starting_.insert(hello.peer.address).second;
 }
 
 std::ptrdiff_t Attempts::count(Sign sign) const {
@@ -139,11 +119,9 @@ bool Attempts::hear_probes() {
     const Sign before = std::exchange(found->second, sign_in(*probe));
     bring_forward_voters(*probe);
     const auto age = quorum_age_in(*probe);
-    if (age) quorum_seen_at_[found->first] = runtime_.now() - *age;
-    const auto shut_out = shut_out_in(*probe);
-    shut_out_.erase(found->first);
-    if (shut_out.value_or(false)) shut_out_.insert(found->first);
-    if (note_start(*probe) || age || shut_out.has_value() || found->second == Sign::alive)
+    if (age) sightings_[found->first] = runtime_.now() - *age;
+    if (age && !answered_with_quorum_) quorum_seen_at_ = std::max(quorum_seen_at_, runtime_.now() - *age);
+    if (note_start(*probe) || age || found->second == Sign::alive)
       probe_at_[found->first] = runtime_.now() + kBusyDelay;
     heard |= found->second == Sign::alive && before != Sign::alive;
     heard_ = true;

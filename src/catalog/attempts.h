@@ -37,25 +37,24 @@ class Attempts {
 
   [[nodiscard]] bool any() const { return !asked_.empty(); }
   [[nodiscard]] bool exhausted() const { return asked_.empty() && untried_.empty(); }
-  void try_again(const std::string& address) { untried_.push_back(address); }
+  // The node has said that it cannot use the catalog. It is asked again after the others.
+  void note_excuse(const std::string& address) {
+    excused_ = true;
+    untried_.push_back(address);
+  }
 
   [[nodiscard]] bool heard() const { return heard_; }
   // Whether a node has answered a hello, and has yet to be sent the request.
   [[nodiscard]] bool has_awake() const { return !awake_.empty(); }
   [[nodiscard]] bool any_silent() const { return count(Sign::greeted) + count(Sign::probed) > 0; }
-  // Whether some nodes have the request, and each that has been turned to has shown that it runs.
-  [[nodiscard]] bool all_alive() const { return any() && !any_silent() && count(Sign::none) == 0; }
-  // Whether a node that has the request has found no catalog since it started, and none hears a controller.
-  // That is as good as its excuse, which comes only when its own wait for the catalog ends.
-  [[nodiscard]] bool excuse_foretold() const;
-  // Whether each node that has been turned to has just started, and has yet to hear that the catalog is
-  // sound. Two must be voters, so that nodes which join, or restart in turn, are not taken for the whole
-  // cluster.
-  [[nodiscard]] bool cluster_is_starting() const;
+  // Whether each node that has been turned to has just started, and has yet to hear that the catalog is sound.
+  [[nodiscard]] bool all_starting() const;
+  // Whether a node has given an excuse, and each that has been turned to since has shown that it runs.
+  [[nodiscard]] bool refused() const { return excused_ && any() && !any_silent() && count(Sign::none) == 0; }
 
-  // When the catalog's quorum was last seen by a node that is working on the request. That is no reason to
-  // wait once such a node has answered, since its trouble was then of another kind.
-  [[nodiscard]] Time quorum_seen_at() const;
+  // When the catalog's quorum was last seen by a node that is working on the request. It stands still once such
+  // a node has answered, since its trouble was then of another kind.
+  [[nodiscard]] Time quorum_seen_at() const { return quorum_seen_at_; }
 
   // Turns to one more node, if there is room.
   void start(const std::string& method, const Json& fields, Duration timeout, std::ptrdiff_t max_silent);
@@ -93,9 +92,10 @@ class Attempts {
   std::map<std::string, Sign> awake_;           // Those of them that have answered a hello.
   std::map<std::string, Sign> asked_;           // Those that have yet to answer, by address.
   std::map<std::string, Time> probe_at_;        // When each of those that are alive is due another hello.
-  std::map<std::string, Time> quorum_seen_at_;  // As their hellos say.
-  std::set<std::string> shut_out_;              // Those whose hellos say that they have found no catalog.
-  std::map<std::string, bool> starting_;        // Those that say so, and whether each is a voter.
+  std::map<std::string, Time> sightings_;  // Of a quorum, as their hellos say.
+  std::set<std::string> starting_;  // Those whose last hello said so.
+  Time quorum_seen_at_;
+  bool excused_ = false;
   bool answered_with_quorum_ = false;
   const std::stop_token stop_;
   Time patient_until_;

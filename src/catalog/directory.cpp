@@ -12,11 +12,9 @@
 namespace microtome::catalog {
 namespace {
 
-// A process that has been held up this long cannot keep a request's 2 s, so no step of that request hurries.
-constexpr Duration kStarved = 500ms;
 constexpr Duration kWriteTime = 10s;  // Outlasts an election in the catalog.
-constexpr Duration kLongestRush = 30s;
-constexpr Duration kQuorumTrust = 1400ms;  // So a quorum that is lost is still reported within 2 s.
+// A sign of life from the catalog holds for this long, so a quorum that is lost is still reported within 2 s.
+constexpr Duration kTrust = 1400ms;
 constexpr Duration kLongCall = 10min;
 constexpr std::size_t kHintBytes =
     4 * kKiB;                             // Of names in one call. A node takes little from a new connection.
@@ -63,10 +61,11 @@ class EitherStop {
 class AnyNodeDirectory final : public Directory {
  public:
   AnyNodeDirectory(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime, Duration patience,
-                   const std::vector<std::string>& spare_seeds)
+                   const std::vector<std::string>& spare_seeds, Duration busy_patience)
       : rpc_(rpc),
         runtime_(runtime),
         patience_(patience),
+        busy_patience_(busy_patience),
         nodes_(std::make_shared<Nodes>(rpc, std::move(seeds))) {
     Roster spares;
     for (const std::string& address : spare_seeds) spares.push_back({kAnyNode, address});
@@ -77,6 +76,7 @@ class AnyNodeDirectory final : public Directory {
       : rpc_(rpc),
         runtime_(other.runtime_),
         patience_(other.patience_),
+        busy_patience_(other.busy_patience_),
         nodes_(other.nodes_),
         request_(std::move(request)) {}
 
@@ -90,11 +90,15 @@ class AnyNodeDirectory final : public Directory {
 
   [[nodiscard]] Duration round_trip() const override { return nodes_->connections.delays().round_trip; }
 
-  [[nodiscard]] Time heard_out_at(Time began) const override {
-    Time busy_until = std::max(nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load());
-    if (runtime_.now() < nodes_->starting_until.load()) busy_until = {};
-    return std::max(began + flow::Deadline::least_proof(2 * round_trip()),
-                    std::min(busy_until, began + kLongestRush));
+  // Nodes that start together queue for each other's handshakes, which promises no catalog.
+  [[nodiscard]] Time busy_until(Time began) const override {
+    const Time in_reach_by = began + flow::Deadline::least_proof(2 * round_trip());
+    if (runtime_.now() < nodes_->starting_until.load()) return in_reach_by;
+    return std::max({in_reach_by, nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load()});
+  }
+
+  void note_turn(Time queued_at) override {
+    if (const Time opened_at = nodes_->opened_at; opened_at > queued_at) note_life(opened_at);
   }
 
   Result<Roster> roster_for(const Layout& layout) override {
@@ -107,7 +111,9 @@ class AnyNodeDirectory final : public Directory {
 
   Result<ScanRecord> open(const std::string& name) override {
     MT_TRY(check_scan_name(name));
-    return field<ScanRecord>(read("scan.open", {{"name", name}}), "record");
+    auto record = field<ScanRecord>(read("scan.open", {{"name", name}}), "record");
+    if (record || record.error().code == Code::not_found) nodes_->opened_at = runtime_.now();
+    return record;
   }
 
   Result<std::vector<ScanHint>> hints(const std::vector<std::string>& names) override {
@@ -235,66 +241,59 @@ class AnyNodeDirectory final : public Directory {
     return {nodes_->addresses.begin(), nodes_->addresses.end()};
   }
 
+  void note_life(Time seen_at) {
+    if (seen_at + kTrust > nodes_->catalog_busy_until.load()) nodes_->catalog_busy_until = seen_at + kTrust;
+  }
+
+  // The nodes judge the catalog. Queues explain why nodes are silent, but not why all that were heard refuse.
+  Time busy_until(const Attempts& attempts, Time began) {
+    note_life(attempts.quorum_seen_at());
+    if (attempts.all_starting()) nodes_->starting_until = runtime_.now() + kBusyDelay;
+    return attempts.refused() ? attempts.quorum_seen_at() + kTrust : busy_until(began);
+  }
+
   // Asks one more node at each failure, and after each short silence. The first real answer wins.
   Result<wire::Calls::Answer> hedge(const std::string& method, const Json& fields) {
     const Time start = runtime_.now();
     const Time asked_at = request_.asked_at.value_or(start);
-    const Time due = give_up_at(asked_at, start, patience_);
-    Time deadline = due;
-    const Time proven_at = std::min(deadline, start + flow::Deadline::kProof);
+    const Wait wait(asked_at, start, patience_, busy_patience_);
     // Connecting has no earlier step, so any time that it has lost went into starting this process.
     const bool first_contact = !nodes_->contacted.exchange(true) && method == "cluster.roster";
-    Time heard_out = start;
-    Time catalog_awaited = start;
-    bool judged = false;
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
+    // Silence shows nothing until this process has listened for a while. Only a request that may have lost its
+    // time to the outage gets less. What holds up a client may hold up nodes too, so that time counts twice.
+    const auto heard_out_at = [&] {
+      const bool blameless = (first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at;
+      const Time latest = blameless ? start + patience_ : wait.deadline();
+      return std::min(latest, start + flow::Deadline::kProof) + (2 * held_up);
+    };
+    Error failure{Code::unavailable, "it has no addresses"};
     std::optional<Error> excuse;
-    std::optional<Error> shortage;
-    std::string failure = attempts.exhausted() ? "it has no addresses" : "the nodes are silent";
+    bool judged = false;
+    Result<Time> until = wait.deadline();
     while (!attempts.exhausted()) {
-      const Time busy_until = attempts.quorum_seen_at() + kQuorumTrust;
-      if (!judged && busy_until > nodes_->catalog_busy_until.load()) nodes_->catalog_busy_until = busy_until;
-      const bool starting = attempts.cluster_is_starting();
-      if (starting) nodes_->starting_until = runtime_.now() + kBusyDelay;
-      heard_out = std::max(heard_out, heard_out_at(start));
-      catalog_awaited = std::max(catalog_awaited, std::min(busy_until, start + kLongestRush));
-      // What the request has lost was not lost to the cluster, if this is its first word with it or a node
-      // runs.
-      if ((first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at)
-        deadline = std::max(deadline, start + std::min(patience_, flow::Deadline::kProof));
       const Time turn_began = runtime_.now();
-      // Busy or far nodes explain a silence, but not an excuse from nodes that have all been heard.
-      const bool refused = (excuse || attempts.excuse_foretold()) && attempts.all_alive();
-      const Time awaited = std::max(catalog_awaited, refused ? start : heard_out);
-      // Nothing is worth more time after a verdict, or while a full restart may yet end in one.
-      const Time until = judged ? due : std::max(deadline, starting ? start : awaited);
-      if (turn_began >= until) break;
+      until = wait.next(turn_began, judged ? Time() : std::max(busy_until(attempts, start), heard_out_at()));
+      if (!until) break;
       MT_TRY(check_stop());
       // More handshakes would only lengthen the queues, and no answer is late before its round trip.
       const wire::Delays delays = nodes_->connections.delays();
-      if (!attempts.any() || attempts.has_awake() ||
-          runtime_.now() >= std::max(delays.queued_until, start + delays.round_trip))
-        attempts.start(method, fields, kLongestRush + patience_, nodes_->all_silent ? 0 : kMaxSilent);
-      auto answer = attempts.await(until);
+      if (!attempts.any() || attempts.has_awake() || attempts.all_starting() ||
+          turn_began >= std::max(delays.queued_until, start + delays.round_trip))
+        attempts.start(method, fields, patience_ + busy_patience_ + kBriefCall, nodes_->all_silent ? 0 : kMaxSilent);
+      auto answer = attempts.await(*until);
       if (attempts.heard()) nodes_->all_silent = false;
       if (!answer) {
-        // Silence means nothing while this process is too starved to listen.
         const Duration overslept = std::max(runtime_.now() - turn_began - kHedgeDelay, Duration{});
         if (const Duration deaf = overslept + rpc_.catch_up(); deaf > kHedgeDelay / 2) held_up += deaf;
-        if (held_up >= kStarved) nodes_->starved_at = runtime_.now();
-        const bool starved = nodes_->starved_at.load() > asked_at;
-        deadline = std::max(deadline, (starved ? start + patience_ : proven_at) + held_up);
-        continue;
-      }
-      if (!answer->fields && another_node_may_help(answer->fields.error())) {
-        failure = answer->fields.error().message;
-        if (answer->fields.error().code == Code::overloaded) shortage = answer->fields.error();
+      } else if (!answer->fields && another_node_may_help(answer->fields.error())) {
+        if (failure.code != Code::overloaded) failure = answer->fields.error();
       } else if (auto error = answer->fields ? excuse_in(*answer->fields) : std::nullopt) {
         judged |= is_verdict(*error);
         excuse = std::move(error);
-        attempts.try_again(answer->peer.address);
-        pause_until(std::min(until, runtime_.now() + (kHedgeDelay / 2)));
+        attempts.note_excuse(answer->peer.address);
+        pause_until(std::min(*until, runtime_.now() + (kHedgeDelay / 2)));
       } else {
         if (attempts.any_silent() && delays.queued_until < start) nodes_->troubled_at = runtime_.now();
         move_to(answer->peer.address, true);
@@ -306,16 +305,15 @@ class AnyNodeDirectory final : public Directory {
     if (attempts.any() && !attempts.heard()) nodes_->all_silent = true;
     // The next request starts elsewhere, in case these nodes are cut off from the catalog together.
     if (const auto order = in_order(); !order.empty()) move_to(order.front(), false);
+    if (!until && until.error().code == Code::overloaded) return std::unexpected(until.error());
     if (excuse) return std::unexpected(*excuse);
-    if (heard_out_at(start) == start + kLongestRush)
-      return fail(Code::overloaded, "the nodes run, but have too many connections or requests waiting");
-    if (shortage) return std::unexpected(*shortage);
+    if (failure.code == Code::overloaded) return std::unexpected(failure);
     if (attempts.any()) {
       return fail(Code::unavailable,
                   "no node answered within {} ms: the nodes are silent, or the catalog has no quorum",
                   patience_ / 1ms);
     }
-    return fail(Code::unavailable, "cannot reach the cluster: {}", failure);
+    return fail(Code::unavailable, "cannot reach the cluster: {}", failure.message);
   }
 
   Result<Json> read(const std::string& method, const Json& fields) {
@@ -380,7 +378,7 @@ class AnyNodeDirectory final : public Directory {
     const std::vector<std::string> seeds;
     std::stop_source closing;
     std::atomic<bool> contacted = false;
-    std::atomic<Time> starved_at{};
+    std::atomic<Time> opened_at{};  // The catalog last answered an open.
     std::atomic<Time> catalog_busy_until{};
     std::atomic<Time> starting_until{};    // A read has just found the whole cluster starting.
     std::atomic<Time> troubled_at{};       // A read last failed, or had to pass silent nodes.
@@ -392,6 +390,7 @@ class AnyNodeDirectory final : public Directory {
   wire::Rpc& rpc_;
   Runtime& runtime_;
   const Duration patience_;
+  const Duration busy_patience_;
   const std::shared_ptr<Nodes> nodes_;
   const CallOptions request_;
   const Time made_at_ = runtime_.now();
@@ -408,8 +407,8 @@ Json list_request(const ListOptions& options) {
 }
 
 std::unique_ptr<Directory> Directory::make(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime,
-                                           Duration patience, const std::vector<std::string>& spare_seeds) {
-  return std::make_unique<AnyNodeDirectory>(rpc, std::move(seeds), runtime, patience, spare_seeds);
+                                           Duration patience, const std::vector<std::string>& spare_seeds, Duration busy_patience) {
+  return std::make_unique<AnyNodeDirectory>(rpc, std::move(seeds), runtime, patience, spare_seeds, busy_patience);
 }
 
 }  // namespace microtome::catalog

@@ -10,7 +10,7 @@
 
 #include "base/runtime.h"
 #include "catalog/record.h"
-#include "flow/deadline.h"
+#include "catalog/wait.h"
 #include "microtome/client.h"
 #include "wire/request.h"
 
@@ -18,14 +18,6 @@ namespace microtome::catalog {
 
 // How long each step of an ingest waits for the catalog, or for nodes that it needs.
 inline constexpr Duration kIngestPatience = 60s;
-
-inline Error cluster_is_silent() { return {Code::unavailable, "the cluster did not answer in time"}; }
-
-// When a request that starts to wait for the catalog at `now` gives up. Its earlier steps count against it.
-inline Time give_up_at(Time asked_at, Time now, Duration patience) {
-  const Time last_chance = flow::Deadline{asked_at, flow::Deadline::kEarlier}.give_up_at({}, now);
-  return std::max(asked_at + patience, std::min(now + patience, last_chance));
-}
 
 // An ingest that has begun. It is abandoned unless it is renewed every few seconds.
 struct PendingIngest {
@@ -77,12 +69,12 @@ Json list_request(const ListOptions& options);
 
 class Directory {
  public:
-  // `rpc` must outlive it. A read gives up after `patience`. Until it has a roster, it asks `spare_seeds`
+  // `rpc` must outlive it. A read follows Wait, with the two patiences. Until it has a roster, it asks `spare_seeds`
   // after the seeds.
   static std::unique_ptr<Directory> make(wire::Rpc& rpc, std::vector<std::string> seeds,
                                          Runtime& runtime = Runtime::real(),
                                          Duration patience = ClientOptions().open_patience,
-                                         const std::vector<std::string>& spare_seeds = {});
+                                         const std::vector<std::string>& spare_seeds = {}, Duration busy_patience = ClientOptions().busy_patience);
   virtual ~Directory() = default;
 
   // One that calls through another `rpc`, and shares what this one knows of the nodes.
@@ -90,11 +82,12 @@ class Directory {
   // The same for one request: all of its calls count from `asked_at`, and end within a moment of a stop.
   virtual std::unique_ptr<Directory> within(const CallOptions& request) = 0;
 
-  // These two do not block.
+  // These three do not block.
   [[nodiscard]] virtual Duration round_trip() const = 0;
-  // Busy or far is not dead. So however late its request is, a read that `began` then is awaited until this
-  // time. That moves on while nodes say that handshakes are queueing, for up to 30 s.
-  [[nodiscard]] virtual Time heard_out_at(Time began) const = 0;
+  // For a Wait that `began` then: until this time, the nodes are known to be busy or far rather than dead.
+  [[nodiscard]] virtual Time busy_until(Time began) const = 0;
+  // An open's turn has come in a queue. If others were answered meanwhile, the cluster is busy.
+  virtual void note_turn(Time queued_at) = 0;
 
   // Needs no quorum. Afterwards the directory uses all of these nodes, not just the seeds.
   Result<Roster> roster() { return roster_for({}); }

@@ -80,13 +80,12 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   const std::string name;
   const std::unique_ptr<Operation> operation;  // If it is null, only the version is wanted.
   const SliceOptions options;
-  const Time began = viewer.host_.now();
-  const flow::Deadline deadline{options.asked_at.value_or(began)};
+  const flow::Deadline deadline{options.asked_at.value_or(viewer.host_.now())};
   Time checked_by = viewer.host_.now() + kCheckTime;  // Its wait in a queue does not count.
   Done done;                                          // Empty once it has been called.
   std::optional<std::stop_callback<std::function<void()>>> on_stop;
   std::optional<flow::JobId> job;   // Absent while it waits for the catalog.
-  std::optional<Time> gives_up_at;  // Of that wait.
+  std::optional<catalog::Wait> wait;  // Of that wait.
   Time wakes_at = Time::max();
   Version version;
   VersionId refused = 0;                 // The last version that a node would not serve it.
@@ -177,7 +176,7 @@ void Viewer::notice_pause() {
     request->checked_by = now + kCheckTime;
     if (request->job || suits(*request)) continue;
     request->opens_before = scans_[request->name].opens;
-    request->gives_up_at = catalog::give_up_at(request->deadline.asked_at, now, patience_);
+    request->wait.emplace(request->deadline.asked_at, now, patience_, busy_patience_);
   }
 }
 
@@ -210,9 +209,8 @@ void Viewer::dispatch(const std::shared_ptr<Request>& request) {
   use(request->name);
   if (!suits(*request)) scan.hand_over();
   const Time now = host_.now();
-  const Time gives_up_at =
-      request->gives_up_at.value_or(catalog::give_up_at(request->deadline.asked_at, now, patience_));
-  request->gives_up_at = gives_up_at;
+  if (!request->wait) request->wait.emplace(request->deadline.asked_at, now, patience_, busy_patience_);
+  const Time gives_up_at = request->wait->deadline();
   const Time checked_by = std::min(scan.checked_by, request->checked_by);
   if (!suits(*request)) {
     request->opens_before = scan.opens;
@@ -226,7 +224,7 @@ void Viewer::dispatch(const std::shared_ptr<Request>& request) {
     deliver(request, *std::move(outcome));
   } else {
     request->unchecked = now < checked_by;
-    request->gives_up_at.reset();
+    request->wait.reset();
     cut(request, Version(scan.version));
   }
 }
@@ -270,12 +268,12 @@ void Viewer::wake() {
     request->wakes_at <= now ? due.push_back(request) : wait(*request, request->wakes_at);
   }
   for (const auto& request : due) {
-    if (suits(*request) || now < request->gives_up_at) {
+    if (suits(*request) || !request->wait || now < request->wait->deadline()) {
       dispatch(request);
-    } else if (const Time until = host_.heard_out_at(request->began); now < until) {
-      wait(*request, until);
+    } else if (const auto until = request->wait->next(now, host_.busy_until(request->wait->began()))) {
+      wait(*request, *until);
     } else {
-      abort(request, catalog::cluster_is_silent());
+      abort(request, until.error());
     }
   }
 }

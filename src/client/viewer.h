@@ -34,7 +34,7 @@ class Viewer {
     virtual void look_up(const std::string& name, Duration extra,
                          std::function<void(const Result<Version>&)> done) = 0;
     // As in Directory.
-    [[nodiscard]] virtual Time heard_out_at(Time began) const { return began; }
+    [[nodiscard]] virtual Time busy_until(Time began) const { return began; }
     // Gives a hint for each name, or none at all.
     virtual void ask_hints(std::vector<std::string> names,
                            std::function<void(std::span<const catalog::ScanHint>)> done) = 0;
@@ -44,9 +44,9 @@ class Viewer {
     virtual void schedule_wake(Time time) = 0;
   };
 
-  // A request waits for the catalog until `patience` after it was asked for.
-  Viewer(Host& host, std::uint32_t prefetch_steps, Duration patience)
-      : host_(host), prefetch_steps_(prefetch_steps), patience_(patience) {}
+  // A request waits for the catalog as catalog::Wait says.
+  Viewer(Host& host, std::uint32_t prefetch_steps, Duration patience, Duration busy_patience = ClientOptions().busy_patience)
+      : host_(host), prefetch_steps_(prefetch_steps), patience_(patience), busy_patience_(busy_patience) {}
 
   // Ends every request as `superseded`, now and from now on.
   void stop();
@@ -135,6 +135,7 @@ class Viewer {
   Host& host_;
   const std::uint32_t prefetch_steps_;
   const Duration patience_;
+  const Duration busy_patience_;
   std::shared_ptr<ops::ImagePool> images_ = ops::ImagePool::join();
   const std::shared_ptr<flow::Pacer> pacer_ = std::make_shared<flow::Pacer>();
   const std::shared_ptr<flow::Pacer> background_pacer_ = std::make_shared<flow::Pacer>();

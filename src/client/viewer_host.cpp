@@ -14,7 +14,8 @@ ViewerHost::ViewerHost(ops::Engine& engine, catalog::Directory& directory, const
     : engine_(engine),
       directory_(directory),
       patience_(options.open_patience),
-      viewer_(*this, options.prefetch_steps, patience_ + 50ms),
+      busy_patience_(options.busy_patience),
+      viewer_(*this, options.prefetch_steps, patience_ + 50ms, busy_patience_),
       poll_(engine.loop(), [this] { viewer_.poll(); }),
       wake_(engine.loop(), [this] { viewer_.wake(); }),
       head_start_(engine.loop(), [this] { greet_recalled_nodes(); }),
@@ -61,9 +62,9 @@ Result<ops::Version> ViewerHost::open(const std::string& name, const CallOptions
 void ViewerHost::look_up(const std::string& name, Duration extra,
                          std::function<void(const Result<ops::Version>&)> done) {
   const bool taken = lookups_.try_submit([this, name, extra, done, asked_at = now()] {
-    const bool late = now() >= std::max(asked_at + patience_, heard_out_at(asked_at));
-    post([done, found = late ? std::unexpected(catalog::cluster_is_silent())
-                             : open(name, {.asked_at = asked_at + extra})] { done(found); });
+    directory_.note_turn(asked_at);
+    const auto in_time = catalog::Wait(asked_at, asked_at, patience_, busy_patience_).next(now(), busy_until(asked_at));
+    post([done, found = in_time ? open(name, {.asked_at = asked_at + extra}) : std::unexpected(in_time.error())] { done(found); });
   });
   if (!taken) post([done = std::move(done)] { done(no_thread()); });
 }

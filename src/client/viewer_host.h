@@ -34,13 +34,14 @@ class ViewerHost : Viewer::Host {
                std::function<void(const Result<ops::Version>&)> done) override;
   void ask_hints(std::vector<std::string> names,
                  std::function<void(std::span<const catalog::ScanHint>)> done) override;
-  [[nodiscard]] Time heard_out_at(Time began) const override { return directory_.heard_out_at(began); }
+  [[nodiscard]] Time busy_until(Time began) const override { return directory_.busy_until(began); }
   void schedule_poll() override { poll_.after(Viewer::kPollInterval); }
   void schedule_wake(Time time) override { wake_.after(std::max<Duration>(time - now(), 0s)); }
 
   ops::Engine& engine_;
   catalog::Directory& directory_;
   const Duration patience_;
+  const Duration busy_patience_;
   const std::uint16_t seed_ = Runtime::real().random();  // Picks the side of a layout that has two.
   Viewer viewer_;
   wire::Event poll_;

@@ -185,9 +185,6 @@ class NodeAgent final : public Agent {
         !starting && view_.last_heard() && view_.last_heartbeat().catalog != CatalogState::behind;
     const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at();
     if (has_served && age < kUnheardTime) out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
-    // A node that runs a voter reads the catalog directly, so no rush explains why it has seen no quorum.
-    if (!election_.registered())
-      out["shut_out"] = election_.failed_to_register() || (hosts_().empty() && age >= kUnheardTime);
     return out;
   }
 

@@ -9,16 +9,11 @@ namespace {
 Async<Result<ops::Version>> open_unless(const std::shared_ptr<User>& user, const std::string& name,
                                         Time asked_at, std::function<std::optional<ops::Version>()> instead) {
   Cluster& cluster = user->cluster();
-  const Time queued_at = Clock::now();
-  const MovingDeadline deadline = [&cluster, queued_at, usual = cluster.give_up_at(asked_at)] {
-    return std::max(usual(), cluster.open_ends_at(queued_at));
-  };
-  return on_pool(cluster.catalog_reads, deadline,
-                 [=, instead = std::move(instead)]() -> Result<ops::Version> {
-                   OpenQueueClock& clock = user->cluster().open_clock;
-                   clock.note_turn(queued_at);
+  return on_pool(cluster.catalog_reads, cluster.patience(asked_at),
+                 [=, instead = std::move(instead), queued_at = Clock::now()]() -> Result<ops::Version> {
+                   user->cluster().note_turn(queued_at);
                    if (const auto known = instead()) return *known;
-                   return user->open(name, asked_at + (clock.counts_from(queued_at) - queued_at));
+                   return user->open(name, asked_at);
                  });
 }
 

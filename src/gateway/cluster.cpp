@@ -91,19 +91,23 @@ void User::call_async(const wire::Peer& peer, const std::string& method, wire::M
 Async<Result<>> User::check(Duration max_age, Time asked_at) {
   const Time began = Clock::now();
   if (const Time at = accepted_at_; at != Time() && began - at < max_age) co_return Result<>();
-  const MovingDeadline deadline = cluster_.give_up_at(asked_at);
+  const Patience patience = cluster_.patience(asked_at);
   Future<Result<>> verdict(co_await own_executor());
   std::optional<Result<>> answer;
-  for (std::string asked; !answer && Clock::now() < deadline();) {
+  for (std::string asked; !answer;) {
+    const Result<Time> until = patience();
+    if (!until) {
+      answer = std::unexpected(until.error());
+      break;
+    }
     if (std::string judge = cluster_.judge(); judge != asked) {
       asked = std::move(judge);
       ask_judge(asked, verdict.setter());
     } else {
       read_roster(asked_at, verdict.setter());
     }
-    answer = co_await verdict.until(std::min(deadline(), Clock::now() + kJudgePatience));
+    answer = co_await verdict.until(std::min(*until, Clock::now() + kJudgePatience));
   }
-  if (!answer) answer = std::unexpected(catalog::cluster_is_silent());
   accepted_at_ = *answer ? began : Time();
   if (*answer && cluster_.opener_.roster_is_due()) read_roster(Clock::now(), [](const Result<>&) {});
   co_return *std::move(answer);
@@ -166,11 +170,9 @@ void User::run_queued_open(const std::string& name) {
   std::unique_lock lock(mutex_);
   const auto [joined_at, extra, waiters] = std::move(queued_opens_.extract(name).mapped());
   lock.unlock();
-  cluster_.open_clock.note_turn(joined_at);
-  const bool late =
-      Clock::now() >= std::max(joined_at + Cluster::kPatience, cluster_.open_ends_at(joined_at));
-  const auto found = late ? std::unexpected(catalog::cluster_is_silent())
-                          : open(name, cluster_.open_clock.counts_from(joined_at) + extra);
+  cluster_.note_turn(joined_at);
+  const Result<Time> in_time = cluster_.patience(joined_at, joined_at)();
+  const auto found = in_time ? open(name, joined_at + extra) : std::unexpected(in_time.error());
   for (const Opened& done : waiters) done(found);
 }
 
@@ -190,7 +192,6 @@ Result<ops::Version> User::open(const std::string& name, Time asked_at) {
   const Time began = Clock::now();
   const auto record = cluster_.opener_.open(*directory_->within({.asked_at = asked_at}), name);
   if (!record && record.error().code != Code::not_found) return std::unexpected(record.error());
-  cluster_.open_clock.note_answer(Clock::now());
   if (record) cluster_.confirmations.note({name, record->info.version, record->layout_epoch}, began);
   const auto seed = static_cast<std::uint16_t>(Runtime::real().random());
   Result<ops::Version> version = std::unexpected(record ? Error() : record.error());

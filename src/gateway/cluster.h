@@ -11,7 +11,6 @@
 #include "client/opener.h"
 #include "gateway/confirmations.h"
 #include "gateway/future.h"
-#include "gateway/open_queue_clock.h"
 #include "gateway/polls.h"
 #include "ops/engine.h"
 
@@ -34,18 +33,13 @@ class Cluster {
   static constexpr std::size_t kWindowBytes = 60 * kMiB;  // Of each lane.
 
   // As in catalog::Directory.
-  [[nodiscard]] Time heard_out_at(Time began) const { return directory_->heard_out_at(began); }
-  // For a request that starts to wait for a node or a pool now. It moves on while the nodes are busy or far.
-  [[nodiscard]] MovingDeadline give_up_at(Time asked_at) const {
-    return [this, asked_at, began = Clock::now()] {
-      return std::max(catalog::give_up_at(asked_at, began, kPatience), heard_out_at(began));
+  [[nodiscard]] Time busy_until(Time began) const { return directory_->busy_until(began); }
+  void note_turn(Time queued_at) { directory_->note_turn(queued_at); }
+  // For a request that starts to wait for a node or a pool at `began`.
+  [[nodiscard]] Patience patience(Time asked_at, Time began = Clock::now()) const {
+    return [this, wait = catalog::Wait(asked_at, began, kPatience)] {
+      return wait.next(Clock::now(), busy_until(wait.began()));
     };
-  }
-
-  // For an open that joined the queue for `catalog_reads` at `queued_at`.
-  [[nodiscard]] Time open_ends_at(Time queued_at) const {
-    const Time counted_from = open_clock.counts_from(queued_at);
-    return std::max(heard_out_at(queued_at), counted_from > queued_at ? counted_from + kPatience : Time());
   }
 
   // The configuration's token is not used.
@@ -54,7 +48,6 @@ class Cluster {
   [[nodiscard]] const std::vector<std::string>& seeds() const { return seeds_; }
   std::deque<Lane>& lanes(Weight weight) { return lanes_.at(std::to_underlying(weight)); }
 
-  OpenQueueClock open_clock;
   // Calls block, so they run here. Those that need no quorum never wait behind those that do.
   Pool catalog_reads{32};
   Pool listings{8};

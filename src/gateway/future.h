@@ -77,15 +77,16 @@ class Future {
   std::shared_ptr<State> state_;
 };
 
-using MovingDeadline = std::function<Time()>;
+// Gives the error of a request that has waited long enough, or else when to ask again. See catalog::Wait.
+using Patience = std::function<Result<Time>()>;
 
-// Runs `work`, which returns a Result, on the pool. At the deadline it fails as `unavailable`, whether or not
+// Runs `work`, which returns a Result, on the pool. It fails when `patience` does, whether or not
 // a thread has been free, so `work` must own all that it uses.
 template <class Work, class R = std::invoke_result_t<Work>>
-Async<R> on_pool(Pool& pool, MovingDeadline deadline, Work work) {
+Async<R> on_pool(Pool& pool, Patience patience, Work work) {
   Future<R> result(co_await own_executor());
-  const bool taken = pool.try_submit([deadline, work = std::move(work), done = result.setter()]() mutable {
-    if (Clock::now() >= deadline()) return;
+  const bool taken = pool.try_submit([patience, work = std::move(work), done = result.setter()]() mutable {
+    if (const Result<Time> in_time = patience(); !in_time) return done(std::unexpected(in_time.error()));
     try {
       done(work());
     } catch (const std::bad_alloc&) {
@@ -95,14 +96,19 @@ Async<R> on_pool(Pool& pool, MovingDeadline deadline, Work work) {
     }
   });
   if (!taken) co_return no_thread();
-  std::optional<R> outcome = co_await result.until(deadline());
-  while (!outcome && Clock::now() < deadline()) outcome = co_await result.until(deadline());
-  co_return outcome ? *std::move(outcome) : std::unexpected(catalog::cluster_is_silent());
+  for (;;) {
+    const Result<Time> until = patience();
+    if (auto outcome = co_await result.until(until.value_or(Time()))) co_return *std::move(outcome);
+    if (!until) co_return std::unexpected(until.error());
+  }
 }
 
 template <class Work>
 auto on_pool(Pool& pool, Time deadline, Work work) {
-  return on_pool(pool, MovingDeadline([deadline] { return deadline; }), std::move(work));
+  const Patience patience = [deadline] {
+    return Clock::now() < deadline ? Result<Time>(deadline) : std::unexpected(catalog::cluster_is_silent());
+  };
+  return on_pool(pool, patience, std::move(work));
 }
 
 }  // namespace microtome::gateway

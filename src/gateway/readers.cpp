@@ -68,7 +68,7 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
   [[nodiscard]] Time now() const override { return Clock::now(); }
   void post(Task task) override { poster()(std::move(task)); }
   void cancel(flow::JobId job, const Error& reason) override { lane.engine->cancel(job, reason); }
-  [[nodiscard]] Time heard_out_at(Time began) const override { return user_->cluster().open_ends_at(began); }
+  [[nodiscard]] Time busy_until(Time began) const override { return user_->cluster().busy_until(began); }
   void schedule_poll() override {
     resting_ = unfinished == 0 && now() - used_at_ > kRestTime;
     poll_.after(until_tick(resting_ ? kRestTime : client::Viewer::kPollInterval));

@@ -59,7 +59,7 @@ Async<Result<Reply>> link_to_scan(Call call) {
     const Json wanted({{"name", scan.name}, {"version", scan.version}, {"life_s", life_s}});
     return json_reply(describe_link(MT_TRY(user->ask("token.link", wanted, asked_at)), scan, sites));
   };
-  co_return co_await on_pool(call.commons.cluster.catalog_reads, call.commons.cluster.give_up_at(asked_at),
+  co_return co_await on_pool(call.commons.cluster.catalog_reads, call.commons.cluster.patience(asked_at),
                              sign);
 }
 

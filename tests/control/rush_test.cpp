@@ -1,6 +1,4 @@
 // A rush of handshakes explains a node's silence, but not its refusal.
-#include <gtest/gtest-spi.h>
-
 #include "replicas.h"
 
 namespace microtome::sim {
@@ -94,32 +92,15 @@ bool is_served(const Json& one, const Json& other, bool queued = false) {
   return served;
 }
 
-TEST(Rush, IsWaitedOutUnlessANodeIsShutOutAndNoOtherMayServe) {
-  const Json shut_out{{"controller_silent", true}, {"shut_out", true}};
-  const Json trying{{"controller_silent", true}, {"shut_out", false}};
+TEST(Rush, IsWaitedOutUnlessEveryNodeIsStarting) {
+  const Json starting{{"starting", true}, {"voters", {"a", "b"}}};
   const Json adrift{{"controller_silent", true}};
-  EXPECT_FALSE(is_served(shut_out, trying));
-  EXPECT_TRUE(is_served(shut_out, Json::object()));
-  EXPECT_TRUE(is_served(shut_out, nullptr));
-  EXPECT_TRUE(is_served(trying, trying));
-  EXPECT_TRUE(is_served(adrift, adrift));
-}
-
-TEST(Rush, IsWaitedOutUnlessTwoVotersAreStartingAndNoOtherNodeMayServe) {
-  const auto starting = [](const std::vector<std::string>& voters) {
-    return Json{{"starting", true}, {"voters", voters}};
-  };
-  EXPECT_FALSE(is_served(starting({"a", "b"}), starting({"a", "b"})));
-  EXPECT_TRUE(is_served(starting({"a"}), starting({"a"})));
-  EXPECT_TRUE(is_served(starting({"a", "b"}), Json::object()));
-  EXPECT_TRUE(is_served(starting({"a", "b"}), nullptr));
-}
-
-// Expected to fail: while handshakes queue the client asks one node, which may be the only one that starts.
-TEST(Rush, OfAFullRestartIsNotWaitedOutThoughOnlyOneNodeIsAsked) {
-  const Json hello{{"starting", true}, {"voters", {"a", "b"}}};
-  const bool waited = is_served(hello, hello, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waited), "waited");
+  for (const bool queued : {false, true}) {
+    EXPECT_FALSE(is_served(starting, starting, queued));
+    EXPECT_TRUE(is_served(starting, Json::object(), queued));
+    EXPECT_TRUE(is_served(starting, nullptr, queued));
+    EXPECT_TRUE(is_served(adrift, adrift, queued));
+  }
 }
 
 // A slice may wait for a read that has more time than it has itself.
@@ -131,9 +112,9 @@ TEST(Rush, OfAFullRestartPutsOffNothingThatWaitsForARead) {
     RushedRpc rpc(nodes, start);
     const auto directory = catalog::Directory::make(rpc, {"a", "b"}, stage.admin.process);
     EXPECT_FALSE(directory->hints({"x"}));
-    EXPECT_LT(to_ms(directory->heard_out_at(start) - start), 2000);
+    EXPECT_LT(to_ms(directory->busy_until(start) - start), 2000);
     stage.clock.sleep(1s);
-    EXPECT_GT(to_ms(directory->heard_out_at(start) - start), 2000);
+    EXPECT_GT(to_ms(directory->busy_until(start) - start), 2000);
   });
 }
 

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/directory.h"
@@ -153,16 +152,65 @@ TEST(Directory, ARushThatNeverEndsIsNoOutage) {
   });
 }
 
+// The verdict on one open that is not repeated, which must come at its deadline.
+std::optional<Code> first_verdict(Stage& stage, wire::Rpc& rpc, std::vector<std::string> seeds) {
+  const Time start = stage.clock.now();
+  const auto directory = catalog::Directory::make(rpc, std::move(seeds), stage.admin.process, 1600ms, {}, 0s);
+  const auto code = code_of(directory->open("a"));
+  EXPECT_LE(to_ms(stage.clock.now() - start), 1601);
+  return code;
+}
+
 // The others may have a quorum, as in Rush.IsWaitedOutWhileANodeThatMayHaveAQuorumIsSilent.
-TEST(KnownIssues, ARushPutsOffNoNewsOfALostQuorumThoughOnlyOneNodeIsHeard) {
+TEST(Directory, ARushPutsOffNoVerdictThoughOnlyOneNodeIsHeard) {
   play(3, [](Stage& stage) {
     RushRpc rpc(stage.admin.process);
-    const Time start = stage.clock.now();
-    EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process)->open("x")),
-              Code::unavailable);
-    const double told_ms = to_ms(stage.clock.now() - start);
-    EXPECT_LT(told_ms, 30'500);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
+    EXPECT_EQ(first_verdict(stage, rpc, {"a", "b", "c"}), Code::overloaded);
+  });
+}
+
+TEST(Directory, NothingMovesTheDeadlineOfAnOpenThatIsNotRepeated) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    const auto verdict = [&] { return first_verdict(stage, *stage.admin.rpc, {"0", "1", "2"}); };
+    stage.world.weather.read_delay = 1s;
+    EXPECT_EQ(verdict(), std::nullopt);
+    stage.world.weather.read_delay = 6s;
+    EXPECT_EQ(verdict(), Code::overloaded);
+    stage.world.weather.without_quorum = {0, 1, 2, 3, 4};
+    stage.clock.sleep(1s);
+    EXPECT_EQ(verdict(), Code::unavailable);
+    for (auto& [node, machine] : stage.world.machines) machine.running->process.pause(5s);
+    EXPECT_EQ(verdict(), Code::unavailable);
+  });
+}
+
+TEST(Directory, AQueueOfOpensIsBusyOnlyWhileItMovesBehindAnswers) {
+  play(3, [](Stage& stage) {
+    stage.start_all();
+    catalog::Directory& directory = stage.directory();
+    const Time queued_at = stage.clock.now();
+    const auto verdict = [&] {
+      const catalog::Wait wait(queued_at, queued_at, 1600ms);
+      return code_of(wait.next(stage.clock.now(), directory.busy_until(queued_at)));
+    };
+    const auto answer_another = [&](Time its_queued_at) {
+      stage.clock.sleep(1s);
+      EXPECT_EQ(code_of(directory.open("none")), Code::not_found);
+      directory.note_turn(std::min(its_queued_at, stage.clock.now()));
+    };
+    for (int open = 0; open < 2; ++open) answer_another(Time::max());  // Nobody has waited behind these.
+    EXPECT_EQ(verdict(), Code::unavailable);
+    while (stage.clock.now() - queued_at < 28s) {
+      answer_another(queued_at);
+      EXPECT_EQ(verdict(), std::nullopt);
+    }
+    for (int open = 0; open < 2; ++open) answer_another(queued_at);
+    EXPECT_EQ(verdict(), Code::overloaded);
+    stage.clock.sleep(1500ms);
+    directory.note_turn(queued_at);  // The one before has failed.
+    EXPECT_EQ(verdict(), Code::unavailable);
   });
 }
 
@@ -180,15 +228,14 @@ class HalfStartedRpc : public OneNodeRpc {
 };
 
 // Until its last word, such a node sounds like a busy one that will answer.
-TEST(KnownIssues, AnOpenFailsInTimeThoughAHandshakeHadBegun) {
+TEST(Directory, AnOpenHasItsVerdictInTimeThoughAHandshakeHadBegun) {
   play(3, [](Stage& stage) {
-    HalfStartedRpc rpc(stage.admin.process);
+    HalfStartedRpc once(stage.admin.process);
+    EXPECT_EQ(first_verdict(stage, once, {"a"}), Code::overloaded);
+    HalfStartedRpc repeated(stage.admin.process);
     const Time start = stage.clock.now();
-    EXPECT_EQ(code_of(catalog::Directory::make(rpc, {"a"}, stage.admin.process)->open("a")),
-              Code::unavailable);
-    const double told_ms = to_ms(stage.clock.now() - start);
-    EXPECT_LT(told_ms, 1300 + 2000);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
+    EXPECT_EQ(code_of(catalog::Directory::make(repeated, {"a"}, stage.admin.process)->open("a")), Code::unavailable);
+    EXPECT_LT(to_ms(stage.clock.now() - start), 1300 + 2000);
   });
 }
 

@@ -43,7 +43,8 @@ struct FakeDirectory final : catalog::Directory {
   Result<> abandon_ingest(const catalog::PendingIngest&) override { return unused(); }
   Result<Json> call(const std::string&, const Json&) override { return unused(); }
   [[nodiscard]] Duration round_trip() const override { return {}; }
-  [[nodiscard]] Time heard_out_at(Time began) const override { return began; }
+  [[nodiscard]] Time busy_until(Time began) const override { return began; }
+  void note_turn(Time) override {}
 };
 
 class Transfer : public testing::Test, public wire::Router {

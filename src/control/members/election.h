@@ -29,7 +29,6 @@ class Election {
   void leave();
 
   [[nodiscard]] bool registered() const { return registered_; }
-  [[nodiscard]] bool failed_to_register() const { return failed_to_register_; }
   // Null unless this node leads.
   [[nodiscard]] std::shared_ptr<Controller> controller() const;
 
@@ -48,7 +47,6 @@ class Election {
   const Member self_;
   const std::optional<std::uint32_t> rack_;  // See AgentOptions.
   std::atomic<bool> registered_ = false;
-  std::atomic<bool> failed_to_register_ = false;
   std::atomic<bool> leaving_ = false;
   Time next_registration_;
   Time next_campaign_;
