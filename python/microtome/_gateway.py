@@ -136,7 +136,7 @@ class Gateway:
             self._json("/v1/token", "ok")
         except NotFoundError:
             raise InvalidError(
-                "give the gateway's own URL, with no /v1; it must be of release 0.5 or later"
+                "give the gateway's own URL, with no /v1; it must be of release 0.7.2 or later"
             ) from None
 
     def open(self, name: str, asked_at: float) -> Version:
@@ -155,10 +155,7 @@ class Gateway:
         rows = answer["scans"]
         while answer["more"] and "since" in answer:
             after = answer["scans"][-1]["name"]
-            try:
-                answer = ask(after=after, since=answer["since"])
-            except InvalidError:  # A gateway of release 0.6.0 may be behind the same address.
-                break
+            answer = ask(after=after, since=answer["since"])
             revised = answer.get("revised", {})
             kept = [row for row in rows if row["name"] not in revised]
             rows = [*kept, *itertools.chain(*revised.values()), *answer["scans"]]

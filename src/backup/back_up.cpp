@@ -36,7 +36,7 @@ class Run {
   }
 
   Result<> run() {
-    known_.listed = MT_TRY(job_.list()).scans;
+    known_.listed = MT_TRY(job_.list());
     Result<> origin = save_origin(job_, known_.listed);
     if (options_.prune) {  // The new copies may need the room.
       MT_TRY(survey());
@@ -62,9 +62,7 @@ class Run {
  private:
   Result<> survey() {
     known_.states = MT_TRY(ask_states(job_, known_.listed));
-    Listing listing = MT_TRY(job_.list());
-    known_.listed = std::move(listing.scans);
-    known_.follows_renames = listing.follows_renames;
+    known_.listed = MT_TRY(job_.list());
     return {};
   }
 
@@ -197,10 +195,8 @@ class Run {
       // A new name has no home to list.
       follow_history(record, state, known ? MT_TRY(copies_in(copy.parent_path())) : std::vector<Path>());
       if (displaces) MT_TRY(displace(record, scan, state));
-      if (state.history && state.history->edits) {
-        record.edits = *state.history->edits;
-        record.version_floor = std::max(record.version_floor, state.history->version_floor);
-      }
+      record.edits = state.history.edits;
+      record.version_floor = std::max(record.version_floor, state.history.version_floor);
     }
     record.foreign.erase(copy.filename());
     record.scan = scan;
@@ -214,12 +210,12 @@ class Run {
     const std::string file = job_.folder.copy_of(old).filename();
     MT_TRY(check_not_behind(record, &scan, state));
     if (!had(state, old.version)) record.foreign.insert(file);
-    if (may_be_renamed(state, old.version) || !state.history) {
+    if (may_be_renamed(state, old.version)) {
       const auto heir =
           std::ranges::find_if(known_.listed, [&](const auto& one) { return same_ingest(one.second, old); });
       if (heir != known_.listed.end() && heir->first != scan.name)
         MT_TRY(check_tags_went_along(record, heir->second, state));
-      if (heir == known_.listed.end() ? state.history.has_value() : heir->first != scan.name)
+      if (heir == known_.listed.end() || heir->first != scan.name)
         record.renamed[file] = heir == known_.listed.end() ? "" : heir->first;
     }
     if (record.foreign.contains(file) || record.renamed.contains(file)) record.displaced.push_back(old);

@@ -7,13 +7,13 @@ namespace {
 
 // Whether nodes that may have known more have been given up since the record was made.
 bool was_forced(const Record& record, const catalog::NameState& state) {
-  return state.history && state.history->version_floor > record.version_floor;
+  return state.history.version_floor > record.version_floor;
 }
 
 // A full list that shares no edit with the record's has only moved on, unless the cluster `was_forced`.
 bool may_have_lost_an_edit(const Record& record, const catalog::NameState& state) {
-  if (record.edits.empty() || !state.history || !state.history->edits) return false;
-  const std::vector<std::uint64_t>& edits = *state.history->edits;
+  if (record.edits.empty()) return false;
+  const std::vector<std::uint64_t>& edits = state.history.edits;
   const auto has = [&](std::uint64_t edit) { return std::ranges::count(edits, edit) > 0; };
   return !has(record.edits.back()) && (edits.size() < catalog::kMostEdits ||
                                        std::ranges::any_of(record.edits, has) || was_forced(record, state));
@@ -28,12 +28,11 @@ bool differ_in_tags(const ScanInfo& saved, const ScanInfo& current) {
 
 bool had(const catalog::NameState& state, std::uint64_t version) {
   const auto covers = [&](const auto& skip) { return skip.first < version && version < skip.second; };
-  return version <= state.version && !(state.history && std::ranges::any_of(state.history->skips, covers));
+  return version <= state.version && std::ranges::none_of(state.history.skips, covers);
 }
 
 bool is_another_history(const Record& record, const catalog::NameState& state) {
-  return record.origin_ms != 0 && state.history && state.history->origin_ms != 0 &&
-         state.history->origin_ms != record.origin_ms;
+  return record.origin_ms != 0 && state.history.origin_ms != 0 && state.history.origin_ms != record.origin_ms;
 }
 
 void mark_foreign(Record& record, const std::vector<Path>& copies) {
@@ -45,12 +44,11 @@ void mark_foreign(Record& record, const std::vector<Path>& copies) {
 
 void follow_history(Record& record, const catalog::NameState& state, const std::vector<Path>& copies) {
   if (is_another_history(record, state)) mark_foreign(record, copies);
-  if (record.origin_ms == 0 && state.history) record.origin_ms = state.history->origin_ms;
+  if (record.origin_ms == 0) record.origin_ms = state.history.origin_ms;
 }
 
 bool may_be_renamed(const catalog::NameState& state, std::uint64_t version) {
-  if (!state.history) return state.renamed;
-  return state.history->last_renamed >= version && std::ranges::count(state.history->ended, version) == 0;
+  return state.history.last_renamed >= version && std::ranges::count(state.history.ended, version) == 0;
 }
 
 bool same_ingest(const ScanInfo& a, const ScanInfo& b) {

@@ -8,27 +8,18 @@ namespace {
 constexpr std::size_t kSmallBytes = 120'000'000;  // Also the least memory for each of several tasks.
 constexpr std::size_t kMostAtOnce = 8;
 
-// Nodes up to release 0.7.0 do not know the call, and so cannot tell.
-Result<bool> renames_are_logged(catalog::Directory& directory) {
-  const Result<Json> reply = directory.call("scan.renames_logged", Json::object());
-  if (!reply && reply.error().code == Code::invalid) return false;
-  return MT_TRY(reply).value("logged", false);
-}
-
 }  // namespace
 
-Result<Listing> Job::list() const {
-  Listing listing{.scans = {}, .follows_renames = MT_TRY(renames_are_logged(directory))};
+Result<Scans> Job::list() const {
+  Scans scans;
   ListOptions options;
   std::vector<ScanInfo> all;
   for (bool more = true; more;) {
     ScanPage page = MT_TRY(client.list(options));
-    listing.follows_renames &= page.mark.has_value();
     more = add_page(all, std::move(page), options);
   }
-  listing.follows_renames &= MT_TRY(renames_are_logged(directory));  // An old node may have come back.
-  for (const ScanInfo& scan : all) listing.scans.emplace(scan.name, scan);
-  return listing;
+  for (const ScanInfo& scan : all) scans.emplace(scan.name, scan);
+  return scans;
 }
 
 Result<> Job::check_stop() const {

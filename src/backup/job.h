@@ -23,11 +23,6 @@ struct Outcome {
 
 using Scans = std::map<std::string, ScanInfo>;
 
-struct Listing {
-  Scans scans;
-  bool follows_renames = true;  // Otherwise it may lack a scan that was renamed meanwhile.
-};
-
 struct Job {
   Client& client;
   catalog::Directory& directory;
@@ -38,7 +33,7 @@ struct Job {
   std::function<void(const std::string&)> warn;
 
   // Every scan that the token may read, by name.
-  [[nodiscard]] Result<Listing> list() const;
+  [[nodiscard]] Result<Scans> list() const;
   // Fails as `superseded` once told to stop.
   [[nodiscard]] Result<> check_stop() const;
 

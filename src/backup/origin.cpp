@@ -35,14 +35,7 @@ Result<> ask_aliases(const Job& job, FormerImports& imports) {
   std::set<std::uint64_t> saved;
   for (const auto& [name, hashes] : imports) saved.insert(hashes.begin(), hashes.end());
   for (Json request{{"aliases", true}};;) {
-    const auto reply = job.directory.call("scan.former_imports", request);
-    if (!reply && reply.error().code == Code::denied) {
-      job.warn(
-          "a node of an earlier release tells only an admin of the imports that were purged since the "
-          "last backup, so after a restore `import` may store them again");
-      return {};
-    }
-    Json page = MT_TRY(reply);
+    Json page = MT_TRY(job.directory.call("scan.former_imports", request));
     for (const auto& [alias, hashes] : MT_TRY(decode<FormerImports>(page["names"]))) {
       if (std::ranges::any_of(hashes, [&](std::uint64_t hash) { return !saved.contains(hash); }))
         merge(imports[alias], hashes);
@@ -71,7 +64,6 @@ Result<> update_former_imports(const Job& job, FormerImports& imports) {
 // A cluster that is founded again knows of none, so the saved ones stay.
 Result<> update_revocations(const Job& job, Origin& origin) {
   const auto reply = job.directory.call("token.revocations", Json::object());
-  if (!reply && reply.error().code == Code::invalid) return {};  // A node before revision 6.
   origin.revocations.merge(
       MT_TRY(decode<decltype(origin.revocations)>(MT_TRY(reply).value("notices", Json()))));
   return {};
@@ -99,13 +91,8 @@ Result<> set_aside(const Path& file) {
 }
 
 Result<> check_key(const Job& job, const std::string& saved) {
-  const auto hash = ask(job, "cluster.pseudonym_key_hash", Json::object(), "hash");
-  if (!hash && hash.error().code == Code::invalid) {  // A node before revision 4.
-    const auto has_pseudonym = [](const auto& one) { return one.second.attributes.contains("pseudonym"); };
-    if (!saved.empty() || std::ranges::none_of(MT_TRY(job.list()).scans, has_pseudonym)) return {};
-  } else if (MT_TRY(hash).empty() || (!saved.empty() && *hash == catalog::keyed_hash(saved, ""))) {
-    return {};
-  }
+  const std::string hash = MT_TRY(ask(job, "cluster.pseudonym_key_hash", Json::object(), "hash"));
+  if (hash.empty() || (!saved.empty() && hash == catalog::keyed_hash(saved, ""))) return {};
   return fail(Code::denied,
               "the backup lacks the key of patients' pseudonyms; run it once with an admin's token");
 }

@@ -56,9 +56,9 @@ Result<Outcome> restore_absent(const Job& job, const Record& record, const Path&
 Result<Outcome> restore_present(const Job& job, const RestoreOptions& options, const Record& record,
                                 const Path& copy, const ScanInfo& current) {
   if (!options.replace && !options.damaged.contains(current.name)) {
-    const bool same = record.scan && client::same_voxels(*record.scan, current);
+    const bool differs = record.scan && !client::same_voxels(*record.scan, current);
     return Outcome{current.name, Kind::skipped, current.version,
-                   same ? "" : "the cluster has other voxels, and they are not damaged"};
+                   differs ? "the cluster has other voxels, and they are not damaged" : ""};
   }
   if (!record.scan) return no_copy();
   if (options.replace) return ingest(job, copy, *record.scan, current.version, "");
@@ -112,14 +112,13 @@ bool is_vacant(const Saved& saved) {
 }
 
 // Whether this cluster had the scan and saw it leave its name, and so either has it still or has ended it.
-// Its history stops showing a rename once the scan has come back, and a node of release 0.6.0 shows only the
-// last.
+// Its history stops showing a rename once the scan has come back.
 Result<bool> saw_it_leave(const Job& job, const Record& record, const ScanInfo& scan,
                           const catalog::NameState& state) {
   if (!had(state, scan.version) || is_another_history(record, state)) return false;
   if (may_be_renamed(state, scan.version)) return true;
   // An earlier release wrote the record, so the cluster may have been founded again since.
-  if (record.origin_ms == 0 && state.history && state.history->origin_ms != 0) return false;
+  if (record.origin_ms == 0 && state.history.origin_ms != 0) return false;
   return had(state, record.last_version) && !record.foreign.contains(job.folder.copy_of(scan).filename()) &&
          MT_TRY(is_of_this_cluster(job));
 }
@@ -212,7 +211,7 @@ Result<> restore(const Job& job, const RestoreOptions& options) {
              keyed.error().message);
   if (const Result<> told = options.names.empty() ? restore_former_imports(job) : Result<>(); !told)
     job.warn("an import may store removed scans again: " + told.error().message);
-  const Scans present = MT_TRY(job.list()).scans;
+  const Scans present = MT_TRY(job.list());
   const std::map<Path, Saved> homes = MT_TRY(find_saved(job, options));
   const Copies copies = options.damaged.empty() ? Copies() : MT_TRY(find_copies(job.folder));
   std::vector<Job::Task> tasks;

@@ -46,9 +46,7 @@ class Tidier {
   [[nodiscard]] bool is_settled(const Record& record, const catalog::NameState& state,
                                 const Path& copy) const {
     if (!std::ranges::all_of(heirs_of(copy), std::bind_front(&Tidier::is_saved, this))) return false;
-    if (!may_be_renamed(state, version_of_copy(copy)) ||
-        (evidence_.follows_renames && state.history && state.history->sees_all))
-      return true;
+    if (!may_be_renamed(state, version_of_copy(copy)) || state.history.sees_all) return true;
     std::vector<ScanInfo> described = record.displaced;
     if (record.scan) described.push_back(*record.scan);
     const auto own = std::ranges::find(described, copy, std::bind_front(&Folder::copy_of, &folder_));
@@ -62,8 +60,7 @@ class Tidier {
                                const Path& copy) const {
     const std::uint64_t version = version_of_copy(copy);
     const bool left = version < state.version || version == state.removed_version;
-    const bool proven =
-        state.history && left && had(state, version) && !record.foreign.contains(copy.filename());
+    const bool proven = left && had(state, version) && !record.foreign.contains(copy.filename());
     return (proven || !heirs_of(copy).empty()) && is_settled(record, state, copy);
   }
 
@@ -108,10 +105,10 @@ class Tidier {
       if (has_ended(record, state, copy)) {
         record.ended.insert(copy.filename());
       } else if (prune_) {
-        remark(record,
-               fmt::format("{} is kept, since {}", copy.string(),
-                           state.history ? "the cluster cannot show that this version was replaced or removed"
-                                         : "a node of an earlier release cannot show that it may go"));
+        remark(
+            record,
+            fmt::format("{} is kept, since the cluster cannot show that this version was replaced or removed",
+                        copy.string()));
       }
     }
   }

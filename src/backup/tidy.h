@@ -12,7 +12,6 @@ using States = std::map<std::string, catalog::NameState>;
 struct Evidence {
   States states;
   Scans listed;  // After `states`, so that it has the new name of each scan that those show as renamed.
-  bool follows_renames = false;                // See Listing.
   std::map<std::string, std::uint64_t> saved;  // Each name's version that has a sound copy, or 0 if it went.
   std::set<Path> checked;                      // The copies that this run has read from the disk.
 

@@ -94,7 +94,8 @@ class AnyNodeDirectory final : public Directory {
   [[nodiscard]] Time busy_until(Time began) const override {
     const Time in_reach_by = began + flow::Deadline::least_proof(2 * round_trip());
     if (runtime_.now() < nodes_->starting_until.load()) return in_reach_by;
-    return std::max({in_reach_by, nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load()});
+    return std::max(
+        {in_reach_by, nodes_->connections.delays().awaited_until, nodes_->catalog_busy_until.load()});
   }
 
   void note_turn(Time queued_at) override {
@@ -144,7 +145,7 @@ class AnyNodeDirectory final : public Directory {
     MT_TRY(until_not_overtaken(name, request_.stop, [&]() -> Result<Json> {
       Json version = MT_TRY(call("scan.version", {{"name", name}}));
       version["name"] = name;
-      version["retries"] = true;
+      version["retries"] = true;  // Nodes of 0.7.2 check the ticket only then.
       return change(name, "scan.remove", version);
     }));
     return {};
@@ -261,8 +262,9 @@ class AnyNodeDirectory final : public Directory {
     const bool first_contact = !nodes_->contacted.exchange(true) && method == "cluster.roster";
     Duration held_up{};
     Attempts attempts(rpc_, runtime_, in_order(), nodes_->seeds, stop_.token());
-    // Silence shows nothing until this process has listened for a while. Only a request that may have lost its
-    // time to the outage gets less. What holds up a client may hold up nodes too, so that time counts twice.
+    // Silence shows nothing until this process has listened for a while. Only a request that may have lost
+    // its time to the outage gets less. What holds up a client may hold up nodes too, so that time counts
+    // twice.
     const auto heard_out_at = [&] {
       const bool blameless = (first_contact || attempts.heard()) && nodes_->troubled_at.load() < asked_at;
       const Time latest = blameless ? start + patience_ : wait.deadline();
@@ -281,7 +283,8 @@ class AnyNodeDirectory final : public Directory {
       const wire::Delays delays = nodes_->connections.delays();
       if (!attempts.any() || attempts.has_awake() || attempts.all_starting() ||
           turn_began >= std::max(delays.queued_until, start + delays.round_trip))
-        attempts.start(method, fields, patience_ + busy_patience_ + kBriefCall, nodes_->all_silent ? 0 : kMaxSilent);
+        attempts.start(method, fields, patience_ + busy_patience_ + kBriefCall,
+                       nodes_->all_silent ? 0 : kMaxSilent);
       auto answer = attempts.await(*until);
       if (attempts.heard()) nodes_->all_silent = false;
       if (!answer) {
@@ -407,8 +410,10 @@ Json list_request(const ListOptions& options) {
 }
 
 std::unique_ptr<Directory> Directory::make(wire::Rpc& rpc, std::vector<std::string> seeds, Runtime& runtime,
-                                           Duration patience, const std::vector<std::string>& spare_seeds, Duration busy_patience) {
-  return std::make_unique<AnyNodeDirectory>(rpc, std::move(seeds), runtime, patience, spare_seeds, busy_patience);
+                                           Duration patience, const std::vector<std::string>& spare_seeds,
+                                           Duration busy_patience) {
+  return std::make_unique<AnyNodeDirectory>(rpc, std::move(seeds), runtime, patience, spare_seeds,
+                                            busy_patience);
 }
 
 }  // namespace microtome::catalog

@@ -69,12 +69,13 @@ Json list_request(const ListOptions& options);
 
 class Directory {
  public:
-  // `rpc` must outlive it. A read follows Wait, with the two patiences. Until it has a roster, it asks `spare_seeds`
-  // after the seeds.
+  // `rpc` must outlive it. A read follows Wait, with the two patiences. Until it has a roster, it asks
+  // `spare_seeds` after the seeds.
   static std::unique_ptr<Directory> make(wire::Rpc& rpc, std::vector<std::string> seeds,
                                          Runtime& runtime = Runtime::real(),
                                          Duration patience = ClientOptions().open_patience,
-                                         const std::vector<std::string>& spare_seeds = {}, Duration busy_patience = ClientOptions().busy_patience);
+                                         const std::vector<std::string>& spare_seeds = {},
+                                         Duration busy_patience = ClientOptions().busy_patience);
   virtual ~Directory() = default;
 
   // One that calls through another `rpc`, and shares what this one knows of the nodes.

@@ -26,7 +26,7 @@ struct EditTicket {
   std::uint64_t version = 0;    // The name's last.
   std::uint64_t last_edit = 0;  // See Commit record::edits.
   std::uint64_t edit = 0;
-  // The nonces of the name's drafts, so that a late removal spares newer ones. Releases up to 0.6 give none.
+  // The nonces of the name's drafts, so that a late removal spares newer ones.
   std::optional<std::set<std::uint64_t>> drafts{};
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EditTicket, version, last_edit, edit, drafts)
@@ -54,11 +54,10 @@ struct NameHistory {
   std::uint64_t last_renamed = 0;                // The highest version that went to another name, or 0.
   bool sees_all = false;               // The caller's token can list every name, and so that other one.
   std::vector<std::uint64_t> ended{};  // Recent versions that were replaced or removed under this name.
-  // Nodes before revision 6 give none of these.
-  std::int64_t origin_ms = 0;                         // Tells the name's histories apart, or is 0.
-  std::optional<std::vector<std::uint64_t>> edits{};  // See CommitRecord::edits.
-  std::uint64_t version_floor = 0;  // The cluster's. It rises when nodes that may know more are given up.
-  bool foreign = false;             // The name holds a version that the caller's token may not replace.
+  std::int64_t origin_ms = 0;          // Tells the name's histories apart, or is 0.
+  std::vector<std::uint64_t> edits{};  // See CommitRecord::edits.
+  std::uint64_t version_floor = 0;     // The cluster's. It rises when nodes that may know more are given up.
+  bool foreign = false;                // The name holds a version that the caller's token may not replace.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NameHistory, skips, last_renamed, sees_all, ended, origin_ms,
                                                 edits, version_floor, foreign)
@@ -70,7 +69,7 @@ struct NameState {
   std::uint64_t removed_version;
   bool renamed;                               // That version lives on under another name.
   std::vector<std::uint64_t> former_imports;  // See kImportId.
-  std::optional<NameHistory> history;         // Nodes before revision 4 give none.
+  NameHistory history;
   MT_FIELDS(NameState, version, removed_version, renamed, former_imports, history)
 };
 

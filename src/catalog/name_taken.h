@@ -5,7 +5,7 @@
 
 namespace microtome::catalog {
 
-// Clients know it by its text, which nodes of 0.6.0 send too.
+// Clients know it by its text.
 inline std::unexpected<Error> name_taken(const std::string& name) {
   return fail(Code::conflict, "a scan named {} exists; use --replace to give it a new version", dump(name));
 }

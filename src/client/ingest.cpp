@@ -182,17 +182,15 @@ Result<bool> is_sound(const Client::Parts& parts, const ScanInfo& scan, bool rea
     return client::patiently(stop,
                              [&] { return parts.directory->within({stop})->call("scan.copies", request); });
   };
-  // Holders of 0.6.0 refuse to read, so the verdict is that of the indexes, in which the reads note damage.
+  // The verdict is that of the indexes, in which the reads note damage.
   for (Json request{{"read", true}}; read;) {
     const Json run = MT_TRY(ask(request));
     const std::uint64_t next = run.value("next", std::uint64_t{0});
-    // Each run would wait for a hung holder anew, and a node of 0.7.0 cannot leave one out.
-    read = next != 0 && (run.contains("silent") || run.value("whole", false));
+    // Each run would wait for a hung holder anew, so the silent ones are left out.
+    read = next != 0;
     request.update({{"from", next}, {"silent", run.value("silent", Json::array())}});
   }
-  const Json copies = MT_TRY(ask(Json::object()));
-  // A node of 0.6.0 says only whether it is whole.
-  return copies.value("sound", copies.value("whole", false));
+  return MT_TRY(ask(Json::object())).value("sound", false);
 }
 
 // The version that the ingest's shares have committed. Nothing if it has lost a copy or a stated tag since.
@@ -239,11 +237,8 @@ Result<ScanInfo> ingest_from(Client::Parts& parts, const std::string& name, Sour
     if (ingest.committed) {
       if (const auto scan = MT_TRY(committed_by_shares(parts, ingest, options, conflict.has_value())))
         return *scan;
-      if (std::exchange(plan.spent_receipt, ingest.nonce) != ingest.nonce) continue;
-      // A node of 0.6.0 ignores that field.
-      return fail(Code::conflict,
-                  "{} is no longer as its shares stored it; to store it again, first rm --drafts",
-                  dump(name));
+      plan.spent_receipt = ingest.nonce;
+      continue;
     }
 
     client::Replacement replacement(*parts.directory, given, options);

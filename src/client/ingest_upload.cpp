@@ -70,10 +70,7 @@ Result<catalog::WiderLayout> ask_to_widen(const Upload& upload, const catalog::P
 Result<> widen(const Upload& upload, catalog::PendingIngest& ingest) {
   const std::stop_token& stop = upload.options.stop;
   const auto directory = upload.parts.directory->within({stop});
-  const auto answer = ask_to_widen(upload, ingest);
-  // A node of 0.6.0 lacks the method. Repair then adds the copies after the commit.
-  if (!answer && answer.error().code == Code::invalid) return {};
-  const std::optional<catalog::Layout> wider = MT_TRY(answer).layout;
+  const std::optional<catalog::Layout> wider = MT_TRY(ask_to_widen(upload, ingest)).layout;
   if (!wider) return {};
 
   const catalog::Roster roster = MT_TRY(upload.parts.host->opener().recent_roster(*directory, *wider));

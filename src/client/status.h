@@ -7,7 +7,7 @@ namespace microtome::client {
 
 struct Status {
   Json report = nullptr;                 // A reply to "cluster.status".
-  std::optional<NodeId> first{};         // The node that was asked first. Earlier releases do not say.
+  std::optional<NodeId> first{};         // The node that was asked first.
   std::optional<wire::Peer> reporter{};  // Absent if the report is that node's.
   std::vector<NodeId> unreached{};       // Running nodes that the first could not reach, if that misled it.
 };

@@ -70,7 +70,7 @@ std::optional<Result<>> Survey::poll() {
   return Result<>();
 }
 
-// A node that refuses the call, as one of release 0.6 does, gives no hint.
+// A node that refuses the call gives no hint.
 void Survey::read_replies() {
   for (auto& [node, holder] : holders_) {
     for (; !holder.replies.empty() && is_ready(holder.replies.front()); holder.replies.pop_front()) {

@@ -84,7 +84,7 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   Time checked_by = viewer.host_.now() + kCheckTime;  // Its wait in a queue does not count.
   Done done;                                          // Empty once it has been called.
   std::optional<std::stop_callback<std::function<void()>>> on_stop;
-  std::optional<flow::JobId> job;   // Absent while it waits for the catalog.
+  std::optional<flow::JobId> job;     // Absent while it waits for the catalog.
   std::optional<catalog::Wait> wait;  // Of that wait.
   Time wakes_at = Time::max();
   Version version;
@@ -379,9 +379,8 @@ void Viewer::adopt(const Version& version) {
 }
 
 bool Viewer::show(ScanInfo& info) {
-  // A row from release 0.6.0 tells no epoch, and may be the newer.
-  const std::uint64_t epoch = info.layout_epoch != 0 ? info.layout_epoch : UINT64_MAX;
-  if (const Version known = newest(info.name); known && rank(*known) > std::pair(info.version, epoch))
+  if (const Version known = newest(info.name);
+      known && rank(*known) > std::pair(info.version, info.layout_epoch))
     info = known->record.info;
   if (info.version < floor(info.name)) return false;
   floors_[info.name] = info.version;

@@ -376,8 +376,7 @@ Result<Outcome> Filing::store_anew(const TransferOptions& transfer, const std::o
     const std::optional<ScanInfo> holder = MT_TRY(find_scan(name));
     if (!holder) {
       const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
-      if ((state.history && state.history->foreign) ||
-          count_imports(state.former_imports) >= kRememberedImports ||
+      if (state.history.foreign || count_imports(state.former_imports) >= kRememberedImports ||
           (!ids_.chunks.empty() && std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0))
         continue;
       if (!twin || candidate_.is_zero()) return ingest(name, nullptr, transfer);

@@ -30,12 +30,9 @@ Result<> remove_unchanged(const File& file, const Path& root) {
 // Has every holder read its copies from its disks, and check them.
 Result<> check_copies(const Cluster& cluster, const Outcome& outcome, const std::stop_token& stop) {
   for (std::uint64_t from = 0;;) {
-    const Json copies =
-        MT_TRY(cluster.directory.within({stop})->call("scan.copies", {{"name", outcome.name},
-                                                                      {"version", outcome.version},
-                                                                      {"read", true},
-                                                                      {"from", from},
-                                                                      {wire::kNeedsRevision, 4}}));
+    const Json copies = MT_TRY(cluster.directory.within({stop})->call(
+        "scan.copies",
+        {{"name", outcome.name}, {"version", outcome.version}, {"read", true}, {"from", from}}));
     if (!copies.value("whole", false))
       return fail(Code::unavailable, "its files are kept, since {} does not have all of its copies",
                   dump(outcome.name));

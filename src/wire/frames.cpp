@@ -1,5 +1,7 @@
 #include "wire/frames.h"
 
+#include "wire/oldest_revision.h"
+
 namespace microtome::wire {
 namespace {
 
@@ -58,6 +60,7 @@ Result<Hello> Hello::parse(ByteView body) {
   hello.tests_path = (flags & kTestsPath) != 0;
   hello.calls_only = (flags & kCallsOnly) != 0;
   hello.revision = in.get<Revision>();
+  MT_TRY(check_peer(hello.revision));
   return hello;
 }
 

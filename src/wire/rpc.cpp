@@ -5,6 +5,7 @@
 
 #include "wire/connection.h"
 #include "wire/knock.h"
+#include "wire/oldest_revision.h"
 
 namespace microtome::wire {
 namespace {
@@ -84,6 +85,7 @@ class Channel : public Connection::Owner {
   }
 
   Result<> on_frame(Kind kind, ByteView body) override {
+    if (kind == Kind::pong) MT_TRY(check_peer(Pong::parse(body).revision));
     greeted_ = true;
     if (kind == Kind::reply) {
       Call reply = MT_TRY(Call::parse(body));

@@ -13,7 +13,7 @@ struct Tidy : testing::Test {
   }
   ~Tidy() override { remove_all(path); }
 
-  bool prunes(std::uint64_t last, std::optional<catalog::NameHistory> history) {
+  bool prunes(std::uint64_t last, catalog::NameHistory history) {
     evidence.states.insert_or_assign(scan.name,
                                      catalog::NameState(last, last, false, {}, std::move(history)));
     EXPECT_TRUE(tidy(folder, evidence, true));
@@ -26,15 +26,12 @@ struct Tidy : testing::Test {
   Evidence evidence{};
 };
 
-TEST_F(Tidy, AbsenceFromAListingThatMissesRenamesProvesNothing) {
-  EXPECT_FALSE(prunes(2, catalog::NameHistory{{}, 2, true}));
-  evidence.follows_renames = true;
+TEST_F(Tidy, AbsenceFromAListingThatMissesNamesProvesNothing) {
   EXPECT_FALSE(prunes(2, catalog::NameHistory{{}, 2, false}));
   EXPECT_TRUE(prunes(2, catalog::NameHistory{{}, 2, true}));
 }
 
 TEST_F(Tidy, AHigherNumberEndsOnlyAVersionThatTheClusterHad) {
-  EXPECT_FALSE(prunes(1000, std::nullopt));
   EXPECT_FALSE(prunes(1000, catalog::NameHistory{{{1, 1000}}, 0, true}));
   EXPECT_TRUE(prunes(1000, catalog::NameHistory{{{2, 1000}}, 0, true}));
 }

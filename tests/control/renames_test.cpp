@@ -130,18 +130,6 @@ TEST(Renames, LeaveARepeatedCommitItsOwnNumber) {
   });
 }
 
-TEST(Renames, AreNotTakenForLoggedBesideAnOldNode) {
-  play_keeping([](Stage& stage) {
-    const auto logged = [&] {
-      return stage.directory().call("scan.renames_logged", Json::object())->at("logged");
-    };
-    stage.world.kill(3);
-    EXPECT_EQ(logged(), true);
-    stage.world.machines[4].revision = 3;
-    EXPECT_EQ(logged(), false);
-  });
-}
-
 // Earlier releases give out the number after the scan's own.
 TEST(Renames, GiveNoDescriptionANumberAboveTheScansOwn) {
   for (const Edit& ending : {Edit{Edit::Kind::purge}, renaming("b")}) {

@@ -192,6 +192,17 @@ def test_a_purged_scan_is_pruned_after_an_adoption(old, new, folder):
     assert copies(folder) == []
 
 
+def test_a_restore_compares_no_voxels_with_a_copy_that_was_pruned(old, folder):
+    store(old, "again", 1)
+    old("backup", folder)
+    old("rm", "again", "--purge")
+    old("backup", folder, "--prune")
+    store(old, "again", 1)
+    done = old("restore", folder)
+    assert "1 skipped" in done.stdout
+    assert "other voxels" not in done.stdout + done.stderr
+
+
 @pytest.mark.parametrize("adopted_first", [False, True])
 def test_a_scan_that_was_renamed_and_purged_after_a_restore_stays_purged(old, new, folder, adopted_first):
     name = f"reused-{adopted_first}"

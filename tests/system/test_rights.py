@@ -18,7 +18,7 @@ LADDER = ["metrics", "add", "read", "ingest", "admin", "node"]
 CALLS = {
     "metrics": "token.scrape",
     "read": """cluster.hello cluster.identity cluster.pseudonym_key_hash cluster.roster draft.list
-        scan.former_imports scan.list scan.renames_logged tiles.count token.revocations token.scope""",
+        scan.former_imports scan.list tiles.count token.revocations token.scope""",
     "ingest": "scan.former_name",
     "admin": """cache.drop catalog.card catalog.health catalog.reset cluster.drain cluster.maintenance
         cluster.pseudonym_key cluster.rebalance cluster.rebuild cluster.settings cluster.stamp cluster.status

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "wire/connection.h"
+#include "wire/oldest_revision.h"
 #include "wire/server.h"
 #include "wire/socket.h"
 
@@ -110,6 +111,17 @@ TEST(Revision, ANodeServesALaterCallerAndRefusesOnlyWhatItWouldGetWrong) {
   ASSERT_EQ(caller.frames[2].first, Kind::failure);
   EXPECT_TRUE(Failure::parse(caller.frames[2].second.view()).value().error.message.contains("upgrade"));
   EXPECT_EQ(caller.frames[3].first, Kind::reply);
+}
+
+TEST(Revision, ACallerFromBeforeTheOldestIsToldToUpgrade) {
+  const auto parsed = [](Revision revision) {
+    Bytes frame;
+    Hello{.node = 7, .token = "good", .revision = revision}.append_to(frame);
+    return Hello::parse(body_of(frame));
+  };
+  EXPECT_TRUE(parsed(kOldestRevision));
+  ASSERT_FALSE(parsed(kOldestRevision - 1));
+  EXPECT_TRUE(parsed(kOldestRevision - 1).error().message.contains("upgrade it to release 0.7.2"));
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ struct Vitals {
   bool newcomer = false;          // See Newcomer.
   bool read_only = false;    // It has a disk that works, and none that takes even a note, as a full one does.
   bool failed_disk = false;  // It has a disk that it cannot read.
-  std::int64_t unix_ms = 0;  // By its own clock. Earlier releases tell none.
+  std::int64_t unix_ms = 0;  // By its own clock.
   std::uint64_t discards = 0;    // See CommitStore::discards.
   std::uint64_t used_bytes = 0;  // On the disks that can free anything.
   std::uint64_t room_bytes = 0;

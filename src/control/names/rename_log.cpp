@@ -58,14 +58,6 @@ Result<std::vector<Renamed>> renamed_since(const Context& context, catalog::Revi
   return found;
 }
 
-// A refusal has the same code as silence, so only the nodes that answer a plain call are asked.
-bool renames_are_logged(const Context& context) {
-  NodeSet running;
-  for (const auto& [node, reply] : context.probe(context.view.get()->nodes(), "cluster.hello"))
-    running.insert(node);
-  return context.probe(running, "cluster.hello", {{wire::kNeedsRevision, 4}}).size() == running.size();
-}
-
 Result<std::set<VersionId>> ended_elsewhere(const Context& context, const std::set<VersionId>& versions) {
   std::set<VersionId> ended;
   if (versions.empty()) return ended;

@@ -25,9 +25,6 @@ Result<catalog::Revision> rename_mark(const Context& context);
 // any.
 Result<std::vector<Renamed>> renamed_since(const Context& context, catalog::Revision mark);
 
-// False if a node that runs has release 0.6.0 or older, and so renames without an entry.
-bool renames_are_logged(const Context& context);
-
 // Those of the versions that were removed or replaced under a name to which the log shows them going. One
 // whose last rename the log has dropped is not among them.
 Result<std::set<VersionId>> ended_elsewhere(const Context& context, const std::set<VersionId>& versions);

@@ -53,13 +53,11 @@ Result<> require_all(const Context& context, const NodeSet& whole) {
   if (wanting.empty()) return {};
   return fail(Code::unavailable,
               "nothing was discarded, since nodes {} are silent or lack a disk; bring back or replace what "
-              "`microtome status` names, or give them up with `microtome drain NODE --forget`; a node that "
-              "runs release 0.6.0 or older must be upgraded first",
+              "`microtome status` names, or give them up with `microtome drain NODE --forget`",
               fmt::join(wanting, ", "));
 }
 
-Result<> fence_all(const Context& context, Json request) {
-  request[wire::kNeedsRevision] = 4;  // An older node renames without a line in the log.
+Result<> fence_all(const Context& context, const Json& request) {
   NodeSet whole;
   for (const auto& [node, reply] :
        context.ask(context.view.get()->nodes(), "marker.fence", request, kCallTime)) {

@@ -92,8 +92,7 @@ NodeSet Planner::cramped() const {
     running[id] = node.vitals;
     if (node.vitals.cramped()) nodes.insert(id);
   }
-  // Earlier releases tell only of failed disks.
-  const auto in_doubt = [&](NodeId id) { return running.at(id).hidden_room || running.at(id).failed_disk; };
+  const auto in_doubt = [&](NodeId id) { return running.at(id).hidden_room; };
   if (std::ranges::none_of(nodes, in_doubt)) return nodes;
   // Their room is not needed while scans can be stored without it, and in as many racks.
   const Fitness without = fitness_of(view_, running);

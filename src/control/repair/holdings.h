@@ -64,7 +64,7 @@ struct Room {
   std::uint64_t room_bytes = 0;  // What the node can take before it is full.
   std::uint64_t held_bytes = 0;  // Of the version that was named.
   std::uint64_t held_extents = 0;
-  bool read_only = false;  // See Vitals. It then has no room, and can free none. Earlier releases tell none.
+  bool read_only = false;  // See Vitals. It then has no room, and can free none.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Room, room_bytes, held_bytes, held_extents, read_only)
 

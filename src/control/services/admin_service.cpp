@@ -384,10 +384,7 @@ void serve_admin(wire::Router& router, const Context& context, const Election& e
   add_for_nodes("controller.search", [](Controller& self, const Json& in) { return self.search(in); });
   add_for_nodes("controller.page_end", [](Controller& self, const Json& in) { return self.page_end(in); });
   add_for_nodes("controller.make_room", [](Controller& self, const Json& in) -> Result<Json> {
-    // Nodes of release 0.6 add their estimate of an ingest's size, for which nothing may be given up.
-    Needs needs = in.at("needs");
-    for (auto& [node, bytes] : needs) bytes = 1;
-    MT_TRY(self.make_room(needs));
+    MT_TRY(self.make_room(in.at("needs")));
     return Json::object();
   });
   add_for_nodes("controller.vouch",

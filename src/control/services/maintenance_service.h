@@ -12,7 +12,7 @@ inline constexpr std::uint32_t kLongestMaintenanceS = 7 * 24 * 3600;
 struct SetMaintenance {
   NodeSet nodes;
   std::uint32_t seconds;
-  std::optional<std::int64_t> after_maintenance;  // From cluster.stamp. Releases up to 0.7 give none.
+  std::optional<std::int64_t> after_maintenance;  // From cluster.stamp.
   MT_REQUEST(SetMaintenance, "cluster.maintenance", wire::Done, nodes, seconds, after_maintenance)
 };
 

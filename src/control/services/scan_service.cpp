@@ -196,9 +196,7 @@ Result<Json> remove(const Context& context, const wire::Principal& who, const Js
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const std::uint64_t version = in.at("version");
   const VersionId id = in.value("id", VersionId{0});
-  // Clients up to release 0.6 hand the ticket back too, but take no other when it is overtaken.
-  const bool retries = in.value("retries", false) && in.contains("edit");
-  const auto ticket = retries ? std::optional(in.get<catalog::EditTicket>()) : std::nullopt;
+  const auto ticket = in.contains("edit") ? std::optional(in.get<catalog::EditTicket>()) : std::nullopt;
   std::optional<catalog::ScanRecord> removed;
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const auto meta = MT_TRY(read_sound_meta(context));
@@ -279,9 +277,6 @@ void serve_scans(wire::Router& router, const Context& context) {
   add("scan.version", wire::Role::ingest, version);
   add("scan.hints", wire::Role::read, hints);
   add("scan.list", wire::Role::read, list);
-  add("scan.renames_logged", wire::Role::read, [](const Context& own, const wire::Principal&, const Json&) {
-    return Json{{"logged", renames_are_logged(own)}};
-  });
   add("scan.state", wire::Role::read, state);
   add("scan.copies", wire::Role::ingest, copies);
   add("scan.remove", wire::Role::ingest, remove);

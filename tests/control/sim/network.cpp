@@ -50,9 +50,6 @@ void deliver(World& world, const std::shared_ptr<Call>& call) {
     return call->finish(
         std::unexpected(Error{Code::unavailable, fmt::format("node {} refuses", call->to), ECONNREFUSED}));
   }
-  if (const Json& fields = call->request.fields;
-      fields.is_object() && fields.value(wire::kNeedsRevision, 0U) > machine->second.revision)
-    return call->finish(fail(Code::unavailable, "upgrade the nodes"));
   const auto run = machine->second.running;
   ++run->running_handlers;
   run->process.launch([&world, call, run] {

@@ -118,7 +118,6 @@ struct Machine {
   std::optional<Time> seen_full;  // When it last had no room, and said so.
   std::set<std::pair<VersionId, ExtentId>> confirmed;  // The good copies that it has listed and not freed.
   Disks disks;
-  wire::Revision revision = wire::kRevision;  // It refuses calls that need a later one.
   std::uint32_t rack = 0;
   Duration clock_ahead{};    // From its next start.
   bool has_catalog = false;  // At its next start.
