@@ -72,6 +72,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Signs of life on a link with a long queue](signs-of-life.md)
 - [A rush of new clients](a-rush-of-clients.md)
 - [A rush of opens](a-rush-of-opens.md)
+- [One deadline for an open](one-deadline-for-an-open.md)
+- [Upgrades pass through 0.7.2](upgrades-pass-through-one-release.md)
 - [Host names](names-and-dialling.md)
 - [A slow catalog is not a lost one](a-slow-catalog.md)
 

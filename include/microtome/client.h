@@ -35,7 +35,8 @@ struct ClientOptions {
   bool shift_replicas = true;                        // Move reads away from slow disks and nodes.
   std::uint32_t prefetch_steps = 2;                  // How far to read ahead along the viewer's motion.
   std::chrono::milliseconds open_patience{1600};     // The deadline of an open.
-  // An open that is `overloaded` at its deadline is repeated for this long. With 0 you get that error at once.
+  // An open that is `overloaded` at its deadline is repeated for this long. With 0 you get that error at
+  // once.
   std::chrono::milliseconds busy_patience{30'000};
 };
 

@@ -47,13 +47,14 @@ class Attempts {
   // Whether a node has answered a hello, and has yet to be sent the request.
   [[nodiscard]] bool has_awake() const { return !awake_.empty(); }
   [[nodiscard]] bool any_silent() const { return count(Sign::greeted) + count(Sign::probed) > 0; }
-  // Whether each node that has been turned to has just started, and has yet to hear that the catalog is sound.
+  // Whether each node that has been turned to has just started, and has yet to hear that the catalog is
+  // sound.
   [[nodiscard]] bool all_starting() const;
   // Whether a node has given an excuse, and each that has been turned to since has shown that it runs.
   [[nodiscard]] bool refused() const { return excused_ && any() && !any_silent() && count(Sign::none) == 0; }
 
-  // When the catalog's quorum was last seen by a node that is working on the request. It stands still once such
-  // a node has answered, since its trouble was then of another kind.
+  // When the catalog's quorum was last seen by a node that is working on the request. It stands still once
+  // such a node has answered, since its trouble was then of another kind.
   [[nodiscard]] Time quorum_seen_at() const { return quorum_seen_at_; }
 
   // Turns to one more node, if there is room.
@@ -89,11 +90,11 @@ class Attempts {
   const std::vector<std::string>& seeds_;
   std::set<std::string> placed_;  // Those that have been turned to, or brought forward.
   std::deque<std::string> untried_;
-  std::map<std::string, Sign> awake_;           // Those of them that have answered a hello.
-  std::map<std::string, Sign> asked_;           // Those that have yet to answer, by address.
-  std::map<std::string, Time> probe_at_;        // When each of those that are alive is due another hello.
+  std::map<std::string, Sign> awake_;      // Those of them that have answered a hello.
+  std::map<std::string, Sign> asked_;      // Those that have yet to answer, by address.
+  std::map<std::string, Time> probe_at_;   // When each of those that are alive is due another hello.
   std::map<std::string, Time> sightings_;  // Of a quorum, as their hellos say.
-  std::set<std::string> starting_;  // Those whose last hello said so.
+  std::set<std::string> starting_;         // Those whose last hello said so.
   Time quorum_seen_at_;
   bool excused_ = false;
   bool answered_with_quorum_ = false;

@@ -95,8 +95,9 @@ Result<std::unique_ptr<Client>> Client::connect(const ClientConfig& config, cons
   auto parts = std::make_unique<Parts>();
   parts->credentials = credentials;
   parts->rpc = MT_TRY(wire::Rpc::start(credentials));
-  parts->directory = catalog::Directory::make(*parts->rpc, config.seeds, Runtime::real(),
-                                              options.open_patience, client::spare_seeds(config), options.busy_patience);
+  parts->directory =
+      catalog::Directory::make(*parts->rpc, config.seeds, Runtime::real(), options.open_patience,
+                               client::spare_seeds(config), options.busy_patience);
   parts->engine = MT_TRY(ops::Engine::start(credentials, options));
   parts->host =
       std::make_unique<client::ViewerHost>(*parts->engine, *parts->directory, config.ca_pem, options);

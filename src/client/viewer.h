@@ -45,7 +45,8 @@ class Viewer {
   };
 
   // A request waits for the catalog as catalog::Wait says.
-  Viewer(Host& host, std::uint32_t prefetch_steps, Duration patience, Duration busy_patience = ClientOptions().busy_patience)
+  Viewer(Host& host, std::uint32_t prefetch_steps, Duration patience,
+         Duration busy_patience = ClientOptions().busy_patience)
       : host_(host), prefetch_steps_(prefetch_steps), patience_(patience), busy_patience_(busy_patience) {}
 
   // Ends every request as `superseded`, now and from now on.

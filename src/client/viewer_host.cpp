@@ -63,8 +63,10 @@ void ViewerHost::look_up(const std::string& name, Duration extra,
                          std::function<void(const Result<ops::Version>&)> done) {
   const bool taken = lookups_.try_submit([this, name, extra, done, asked_at = now()] {
     directory_.note_turn(asked_at);
-    const auto in_time = catalog::Wait(asked_at, asked_at, patience_, busy_patience_).next(now(), busy_until(asked_at));
-    post([done, found = in_time ? open(name, {.asked_at = asked_at + extra}) : std::unexpected(in_time.error())] { done(found); });
+    const auto in_time =
+        catalog::Wait(asked_at, asked_at, patience_, busy_patience_).next(now(), busy_until(asked_at));
+    post([done, found = in_time ? open(name, {.asked_at = asked_at + extra})
+                                : std::unexpected(in_time.error())] { done(found); });
   });
   if (!taken) post([done = std::move(done)] { done(no_thread()); });
 }

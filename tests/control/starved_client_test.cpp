@@ -234,7 +234,8 @@ TEST(Directory, AnOpenHasItsVerdictInTimeThoughAHandshakeHadBegun) {
     EXPECT_EQ(first_verdict(stage, once, {"a"}), Code::overloaded);
     HalfStartedRpc repeated(stage.admin.process);
     const Time start = stage.clock.now();
-    EXPECT_EQ(code_of(catalog::Directory::make(repeated, {"a"}, stage.admin.process)->open("a")), Code::unavailable);
+    EXPECT_EQ(code_of(catalog::Directory::make(repeated, {"a"}, stage.admin.process)->open("a")),
+              Code::unavailable);
     EXPECT_LT(to_ms(stage.clock.now() - start), 1300 + 2000);
   });
 }

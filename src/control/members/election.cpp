@@ -81,7 +81,8 @@ Duration Election::step(bool stalled, bool has_disk) {
   const bool doubtful = unheard || known.duty == Duty::unregistered || known.address != self_.address ||
                         known.rack != rack_.value_or(known.rack);
   if (!registered_ || (doubtful && now >= next_registration_)) {
-    if (!register_self(has_disk) && !registered_) return std::clamp<Duration>(context_.uptime() / 10, kTurn, kPulse);
+    if (!register_self(has_disk) && !registered_)
+      return std::clamp<Duration>(context_.uptime() / 10, kTurn, kPulse);
   }
   if (known.duty == Duty::forgotten) {  // Nobody tells it of changes, and clients may still ask it.
     resign();
