@@ -165,6 +165,7 @@ struct ExportOptions : TransferOptions {
   std::optional<std::chrono::steady_clock::time_point> asked_at{};  // As in SliceOptions.
   std::uint32_t level = 0;             // `box` is in its voxels, and the sink gets it as level 0.
   std::uint64_t expected_version = 0;  // As in `open`.
+  FramePick frames{};                  // The sink is made for a scan that has only these.
 };
 
 struct Statistics;  // These two are in statistics.h.
@@ -230,7 +231,7 @@ class Client {
   // has since seen a newer version, so that boxes of two versions are never mixed. With a `step`, the
   // `box.size` voxels are that far apart, and only the extents that hold them are read.
   Result<> read_box(const ScanInfo& scan, std::uint32_t level, const Box& box, std::span<std::byte> voxels,
-                    const std::stop_token& stop = {}, const Dims& step = {1, 1, 1});
+                    const std::stop_token& stop = {}, const Dims& step = {1, 1, 1}, FrameIndex frame = {});
 
   // Measures real values on the nodes that hold them, as bulk work. Fails as `conflict` if this client has
   // shown a newer version of either scan meanwhile.

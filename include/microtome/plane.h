@@ -46,6 +46,9 @@ struct PlaneSpec {
   std::optional<double> thickness;  // In millimetres.
   std::optional<double> thickness_voxels;
 
+  std::uint32_t time = 0;
+  std::uint32_t channel = 0;
+
   // If not, `resolve` ignores its volume, and the request suits any version of the scan.
   [[nodiscard]] bool needs_volume() const {
     return in_level > 0 || !(origin || (path && size)) || mm || (for_display && !fill);

@@ -48,6 +48,36 @@ inline constexpr std::size_t kMostCurvePoints = 256;
 // The values of Volume::space. NIfTI's codes for them count from 2.
 inline constexpr std::array<std::string_view, 4> kSpaces{"aligned", "talairach", "mni", "template"};
 
+// A frame is the 3-D array of one time point and one channel. Both count from 0.
+struct FrameIndex {
+  std::uint32_t time = 0;
+  std::uint32_t channel = 0;
+
+  bool operator==(const FrameIndex&) const = default;
+};
+
+// Some of a scan's frames: every time point unless one is named, and likewise every channel.
+struct FramePick {
+  std::optional<std::uint32_t> time{};
+  std::optional<std::uint32_t> channel{};
+
+  // The scan's own index of one of the picked frames.
+  [[nodiscard]] FrameIndex in_scan(FrameIndex picked = {}) const {
+    return {time.value_or(picked.time), channel.value_or(picked.channel)};
+  }
+};
+
+struct ChannelInfo {
+  std::string name{};    // Empty if unknown, as is the next.
+  std::string colour{};  // As "#00ff00".
+  std::optional<DisplayWindow> window{};
+};
+
+inline constexpr std::uint32_t kMaxFrames = 1U << 14;  // Time points times channels.
+inline constexpr std::uint32_t kMaxChannels = 256;
+inline constexpr std::uint32_t kMaxListedTimes = 2048;
+inline constexpr std::size_t kMaxChannelNameBytes = 64;
+
 // Everything about a volume except its voxels. It holds no patient identifiers.
 struct Volume {
   Dims dims{};
@@ -69,12 +99,31 @@ struct Volume {
   // The axes that resolution levels 1, 2 and so on halve, such as "xy". A level that is not listed halves all
   // three. Ingest chooses them, and ignores those of its source.
   std::vector<std::string> halved_axes{};
+  // All frames share everything above. `window` is that of the first channel.
+  std::uint32_t time_points = 1;
+  std::uint32_t channels = 1;   // The colours of rgb8 are one channel.
+  std::vector<double> times{};  // Of each time point. Empty if unknown, or if there are too many to list.
+  std::optional<double> time_step{};       // Only if the time points are evenly spaced.
+  std::optional<std::string> time_unit{};  // "s", or "%" of a heartbeat or a breath.
+  // Of each channel, if there are several. A source may leave it empty, and ingest adds absent windows.
+  std::vector<ChannelInfo> channel_info{};
+
+  [[nodiscard]] std::uint32_t frames() const { return time_points * channels; }
+  // Frames are numbered with the channel running fastest.
+  [[nodiscard]] FrameIndex frame_at(std::uint32_t number) const {
+    return {number / channels, number % channels};
+  }
+  [[nodiscard]] std::uint32_t number_of(FrameIndex frame) const {
+    return (frame.time * channels) + frame.channel;
+  }
 };
 
 // How many full-resolution voxels one voxel of a level spans on each axis.
 Vec3 level_factors(const Volume& volume, std::uint32_t level);
 // The volume that a resolution level is: its own dims, spacing and place, with the same scaling.
 Volume level_volume(const Volume& volume, std::uint32_t level);
+// The volume that some frames are. Fails as `invalid` if there is no such time point or channel.
+Result<Volume> picked_volume(const Volume& volume, const FramePick& pick);
 
 // One committed version of a scan.
 struct ScanInfo {
@@ -82,7 +131,7 @@ struct ScanInfo {
   std::uint64_t version = 0;  // 1 for a name's first. Never falls, even after a delete.
   Volume volume;
   std::uint32_t levels = 1;        // Resolution levels, counting the full one.
-  std::uint32_t voxels_crc32 = 0;  // zlib's CRC-32 of the voxels in raw order.
+  std::uint32_t voxels_crc32 = 0;  // zlib's CRC-32 of the voxels in raw order, frame after frame.
   std::int64_t created_unix_ms = 0;
   Attributes attributes{};
   bool is_protected = false;  // It cannot be removed, replaced, renamed or corrected.

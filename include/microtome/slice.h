@@ -57,6 +57,7 @@ struct SliceRequest {
   LengthUnit thickness_unit = LengthUnit::millimetres;
   // Takes the place of `origin`, `u` and `v`. A `height` of 0 then reaches to the path's end.
   std::optional<Curve> curve;
+  FrameIndex frame{};
 };
 
 // One step in the life of a slice, on the client's clock, from the start of the request.

@@ -16,6 +16,7 @@ struct StatisticsOptions : TransferOptions {
   std::optional<std::array<double, 2>> range{};
   std::uint64_t expected_version = 0;                               // As in `Client::open`.
   std::optional<std::chrono::steady_clock::time_point> asked_at{};  // As in SliceOptions.
+  FrameIndex frame{};  // Labels with one time point apply to every time point, and likewise for channels.
 };
 
 // The real values of some voxels.
@@ -36,6 +37,7 @@ struct RegionStatistics {
 struct Statistics : RegionStatistics {
   std::string name;
   std::uint64_t version = 0;
+  FrameIndex frame;
   std::string labels_name;  // Empty without labels.
   std::uint64_t labels_version = 0;
   std::optional<std::array<double, 2>> range;       // Of every histogram.

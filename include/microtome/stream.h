@@ -35,6 +35,11 @@ class Source {
   // The doubts that the reads which have returned so far raised. They are saved with an ingest's progress,
   // since a resumed ingest does not repeat those reads. It is called on any thread, even during a read.
   [[nodiscard]] virtual std::vector<std::string> doubts_from_reads() const { return {}; }
+  // Later reads are of this frame. It is called only if the volume has several, and never during a read.
+  // Without a fingerprint, `planes_in_order` gets each frame once, in the order of their numbers.
+  virtual Result<> select_frame(FrameIndex /*frame*/) {
+    return std::unexpected(Error{Code::invalid, "the source cannot select a time point or a channel"});
+  }
 };
 
 // Where an export goes. Destroying it before `finish` succeeds leaves no output.
@@ -58,6 +63,14 @@ class Sink {
   // It is off because a sink that borrows from its caller would outlive the loan. See
   // journal/bugs/53-a-blocked-export.md.
   [[nodiscard]] virtual bool self_contained() const { return false; }
+  // The frames come in the order of their numbers, unless this is true.
+  [[nodiscard]] virtual bool time_runs_fastest() const { return false; }
+  // Later writes are of this frame, and begin again at level 0. It is called before each frame of an export
+  // that has several, and never during a write.
+  virtual Result<> select_frame(FrameIndex /*frame*/) {
+    return std::unexpected(
+        Error{Code::invalid, "this output holds one time point of one channel, and the scan has several"});
+  }
 };
 
 }  // namespace microtome

@@ -2,7 +2,7 @@
 
 from microtome._client import Client, connect
 from microtome._scan import Scan
-from microtome._types import ArrayOptions, DraftInfo, FileOptions, Plane, ScanInfo, Slice
+from microtome._types import ArrayOptions, ChannelInfo, DraftInfo, FileOptions, Plane, ScanInfo, Slice
 from microtome.errors import (
     BadIndexError,
     ConflictError,
@@ -22,6 +22,7 @@ from microtome.errors import (
 __all__ = [
     "ArrayOptions",
     "BadIndexError",
+    "ChannelInfo",
     "Client",
     "ConflictError",
     "DamagedError",

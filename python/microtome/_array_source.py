@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from microtome._axes import axis_order
+from microtome._axes import find_axes
 from microtome._scan import Scan
 from microtome._types import DTYPES, ArrayOptions, display_window, refusing, text
 from microtome._wholeness import ABSENT_CHUNKS, absent_chunks_doubt, check_whole, defined_piece, lacks_chunks
@@ -35,7 +35,10 @@ def _voxel_type(array: Any, shape: tuple[int, ...], dtype: np.dtype[Any], labels
     if shape[3:] == (3,) and dtype == np.uint8:
         return "rgb8"
     if len(shape) != 3:
-        raise InvalidError(f"an array must be (z, y, x), or (z, y, x, 3) of uint8, not {shape} of {dtype}")
+        raise InvalidError(
+            f"an array must be (z, y, x), or (z, y, x, 3) of uint8, not {shape} of {dtype}; "
+            'name any further axes, as in axes="tczyx"'
+        )
     name = _WIDENED.get(dtype.name, dtype.name)
     if name in DTYPES and (labels or name != "uint32" or isinstance(array, Scan)):
         return name
@@ -112,6 +115,27 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
     return stated
 
 
+def _frames(volume: dict[str, Any], sizes: dict[str, int], options: ArrayOptions) -> dict[str, Any]:
+    stated: dict[str, Any] = {"time_points": sizes.get("t", 1), "channels": sizes.get("c", 1)}
+    if (times := options.get("times")) is not None:
+        steps = np.diff(times)
+        even = steps.size > 0 and np.allclose(steps, steps[0], atol=0)
+        step = float(steps[0]) if even else None
+        stated |= {"times": list(map(float, times)), "time_step": step, "time_unit": "s"}
+    if options.keys() & {"window", "slope", "intercept"}:  # These overrule the windows of a Scan's channels.
+        stated["channel_info"] = [each | {"window": None} for each in volume.get("channel_info", ())]
+    for key, values in ("name", options.get("channel_names")), ("colour", options.get("channel_colours")):
+        if values is None:
+            continue
+        if isinstance(values, str) or len(values) != stated["channels"]:
+            raise InvalidError(f"channel_{key}s must list one for each of {stated['channels']} channels")
+        known = (volume | stated).get("channel_info") or [{}] * len(values)
+        stated["channel_info"] = [
+            each | {key: text(value, key)} for each, value in zip(known, values, strict=True)
+        ]
+    return stated
+
+
 def _is_pipe(array: Any) -> bool:
     """Whether it reads the caller's own pipe or socket, whose bytes cannot change and come only once."""
     file = getattr(array, "file", None)
@@ -130,10 +154,13 @@ class ArraySource:
         with refusing("the array's shape or dtype is invalid"):
             self._shape, dtype = tuple(map(int, array.shape)), _dtype(array)
         with refusing("the names of the array's axes are invalid"):
-            self._order = axis_order(array, self._shape)
-        shape = tuple(self._shape[axis] for axis in self._order)
+            own = array.axes + "s" * (array.ndim - len(array.axes)) if isinstance(array, Scan) else None
+            self._axes = find_axes(array, self._shape, options.get("axes", own))
+        sizes = {letter: self._shape[axis] for letter, axis in self._axes.items()}
+        shape = tuple(sizes[letter] for letter in "zyxs" if letter in sizes)
         with refusing("an option is invalid"):
             volume = _described(array) | _stated(options)
+            volume |= _frames(volume, sizes, options)
         self._type = _voxel_type(array, shape, dtype, volume["labels"])
         if max(shape) > _LONGEST_SIDE:
             raise InvalidError(f"an array's sides can be at most {_LONGEST_SIDE} voxels, not {shape}")
@@ -150,14 +177,22 @@ class ArraySource:
         except ValueError:
             raise InvalidError("scaling, geometry and window must be finite") from None
 
-    def read(self, start: list[int], size: list[int]) -> tuple[memoryview, list[str]] | None:
+    def read(
+        self, start: list[int], size: list[int], time: int, channel: int
+    ) -> tuple[memoryview, list[str]] | None:
         """Runs on the ingest's threads, so an exception is kept for the caller's."""
+        spans = {
+            "t": (time, 1),
+            "c": (channel, 1),
+            **dict(zip("xyz", zip(start, size, strict=True), strict=True)),
+        }
+        key = (time, channel, *start, *size)
         try:
-            voxels = self._box(start, size).data.cast("B")
-            self._given.add((*start, *size))
+            voxels = self._box(spans).data.cast("B")
+            self._given.add(key)
             return voxels, self._doubts
         except BaseException as error:
-            if isinstance(error, Exception) and (*start, *size) in self._given:
+            if isinstance(error, Exception) and key in self._given:
                 error.add_note(
                     "This was a second read, to check for changes. For a stream, give read_once=True."
                 )
@@ -176,9 +211,10 @@ class ArraySource:
             return
         raise self._failure
 
-    def _box(self, start: list[int], size: list[int]) -> NDArray[Any]:
-        spans = dict(zip(self._order, zip(start[::-1], size[::-1], strict=True), strict=False))
-        parts = [spans.get(axis, (0, side)) for axis, side in enumerate(self._shape)]
+    def _box(self, spans: dict[str, tuple[int, int]]) -> NDArray[Any]:
+        """`spans` has the start and size along the axis of each letter."""
+        by_axis = {axis: spans[letter] for letter, axis in self._axes.items() if letter in spans}
+        parts = [by_axis.get(axis, (0, side)) for axis, side in enumerate(self._shape)]
         firsts = _first_indices(self._array, len(parts))
         box = tuple(slice(at + skip, at + skip + n) for at, (skip, n) in zip(firsts, parts, strict=True))
         piece = defined_piece(self._array, box, self._absent_is_blank)
@@ -190,5 +226,5 @@ class ArraySource:
             raise InvalidError(f"the array gave {voxels.shape} for a box of {shape}")
         if ABSENT_CHUNKS not in self._doubts and lacks_chunks(self._array, box, voxels):
             self._doubts.append(absent_chunks_doubt(self._absent_is_blank))
-        voxels = np.moveaxis(np.asarray(voxels), self._order, range(len(self._order)))
+        voxels = np.moveaxis(np.asarray(voxels), list(self._axes.values()), range(len(self._axes)))
         return _exactly(voxels, DTYPES[self._type], _dtype(self._array))

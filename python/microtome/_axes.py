@@ -1,4 +1,4 @@
-"""Which of an array's axes are z, y, x and colour, by the names that its library gives them."""
+"""Which of an array's axes are time, channel, z, y, x and colour, by the names that its library gives them."""
 
 import json
 from collections.abc import Iterator
@@ -10,8 +10,9 @@ _SPELLINGS = {
     "z": "z depth slice slices plane planes pln",
     "y": "y row rows height",
     "x": "x col cols column columns width",
-    "colour": "c ch channel channels band bands rgb color colour s sample samples",
-    "other": "t time times timepoint timepoints time_point frame frames wavelength lambda energy echo phase",
+    "s": "s sample samples rgb color colour",
+    "c": "c ch channel channels band bands wavelength lambda energy echo",
+    "t": "t time times timepoint timepoints time_point frame frames phase",
 }
 _MEANINGS = {name: meaning for meaning, names in _SPELLINGS.items() for name in names.split()}
 
@@ -54,30 +55,34 @@ def _meanings(names: Any) -> list[str | None]:
     return [_MEANINGS.get(text.lower().rstrip("'^")) for text in texts]
 
 
-def axis_order(array: Any, shape: tuple[int, ...]) -> list[int]:
-    """The axes that are z, y, x and perhaps colour. Any that is left out has one entry.
+def find_axes(array: Any, shape: tuple[int, ...], given: str | None) -> dict[str, int]:
+    """Which axis each of the letters t, c, z, y, x and s is, in that order. Any other axis has one entry.
 
-    Axes whose names say nothing take the places that remain, in that order.
+    Axes whose names say nothing take the places of z, y, x and s that remain.
     """
-    stated = (_meanings(names) for names in _stated_names(array))
-    meanings = next((each for each in stated if len(each) == len(shape) and any(each)), None)
-    if meanings is None:
-        return list(range(len(shape)))
+    if given is None:
+        stated = (_meanings(names) for names in _stated_names(array))
+        meanings = next(
+            (each for each in stated if len(each) == len(shape) and any(each)), [None] * len(shape)
+        )
+    elif len(meanings := _meanings(given)) != len(shape) or not all(meanings):
+        raise InvalidError(
+            f"axes must name each of the array's {len(shape)} axes, as tczyx does, not {given!r}"
+        )
     named: dict[str, int] = {}
     for axis, meaning in enumerate(meanings):
-        if meaning is None or (meaning in ("colour", "other") and shape[axis] == 1):
+        if meaning is None or (meaning in "tcs" and shape[axis] == 1):
             continue
-        if meaning == "other" or (meaning == "colour" and (shape[axis] != 3 or len(shape) < 4)):
-            raise InvalidError(
-                f"the name of the array's axis {axis} says that it holds {shape[axis]} time points, channels or "
-                "the like: index it to choose one, or if they are slices, name that axis z"
-            )
         if named.setdefault(meaning, axis) != axis:
             raise InvalidError(
                 f"the names of the array's axes {named[meaning]} and {axis} both mean {meaning}"
             )
     unnamed = [axis for axis, meaning in enumerate(meanings) if meaning is None]
-    if len(unnamed) < len({"z", "y", "x"} - named.keys()):
-        raise InvalidError(f"an array needs the axes z, y and x, but its names give only {', '.join(named)}")
-    order = [named[name] if name in named else unnamed.pop(0) for name in "zyx"]
-    return order + ([named["colour"]] if "colour" in named else []) + [a for a in unnamed if shape[a] != 1]
+    free = [letter for letter in "zyxs" if letter not in named]
+    named |= zip(free, unnamed, strict=False)
+    if len(unnamed) > len(free) or not {"z", "y", "x"} <= named.keys():
+        raise InvalidError(
+            f"an array must be (z, y, x), or (z, y, x, 3) of uint8, not {shape} with the axes {', '.join(named)}; "
+            'name them, as in axes="tczyx". A time point or channel is never taken for a slice'
+        )
+    return {letter: named[letter] for letter in "tczyxs" if letter in named}

@@ -50,6 +50,10 @@ def _name(name: str) -> str:
     return text(name, "a name")
 
 
+def _frames(**given: int | None) -> dict[str, int]:
+    return {axis: whole(index, axis) for axis, index in given.items() if index is not None}
+
+
 def _version(version: int | None) -> int:
     """The native client takes 0 for no version."""
     return 0 if version is None else whole(version, "a version", least=1, bits=63)
@@ -339,6 +343,8 @@ class Client:
         level: int = 0,
         start: Sequence[int] | None = None,
         size: Sequence[int] | None = None,
+        time: int | None = None,
+        channel: int | None = None,
         version: int | None = None,
         memory_mb: int = 1000,
         progress: Progress | None = None,
@@ -346,7 +352,7 @@ class Client:
         """Writes a scan as .nii, .nii.gz, .nrrd, .raw or, except through a gateway, .zarr.
 
         `start` and `size` pick a box, as x, y, z in the voxels of `level`. `version` is as in `open`.
-        A failure leaves no output.
+        It holds every time point and channel, unless one is named. A failure leaves no output.
         """
         if start is not None and size is None:
             raise InvalidError("start needs a size")
@@ -356,6 +362,7 @@ class Client:
             _corner("start", start),
             _corner("size", size),
             _version(version),
+            _frames(time=time, channel=channel),
         )
         connection = self._connection
         exported = connection.transport.export(
@@ -371,6 +378,8 @@ class Client:
         level: int = 0,
         start: Sequence[int] | None = None,
         size: Sequence[int] | None = None,
+        time: int | None = None,
+        channel: int | None = None,
         bins: int = 0,
         range: tuple[float, float] | None = None,
         version: int | None = None,
@@ -381,6 +390,7 @@ class Client:
 
         With `labels`, the name of a scan on the same grid, the key `labels` has those of each label by its
         number. `bins` adds a histogram over `range`. The box and `version` are as in `export`.
+        It measures one time point of one channel, by default the first.
         A gateway reports no progress, and has its own bound on memory.
         """
         if start is not None and size is None:
@@ -391,6 +401,7 @@ class Client:
             _corner("start", start),
             _corner("size", size),
             _version(version),
+            _frames(time=time, channel=channel),
         )
         options: dict[str, Any] = {"bins": whole(bins, "bins")}
         if labels is not None:

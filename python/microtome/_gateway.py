@@ -185,6 +185,7 @@ class Gateway:
             "start": part.start,
             "size": part.size,
             "version": version.number,
+            **part.frames,
             "format": _EXPORTS[extension],
             "waited_ms": _waited_ms(asked_at),
         }
@@ -209,7 +210,7 @@ class Gateway:
             ]
             part = box[piece[::-1]]
             params = {"version": version.number, "level": voxels.level, "start": starts, "step": voxels.step}
-            params |= {"size": part.shape[2::-1], "bulk": len(pieces) > 1}
+            params |= {"size": part.shape[2::-1], "bulk": len(pieces) > 1, **voxels.frame}
             room = part.data.cast("B") if part.flags.c_contiguous else None
             _, body = self._http.get(
                 self._request(f"{scan_path(version.name)}/voxels", params), cancelled, room
@@ -234,6 +235,7 @@ class Gateway:
     def _watch(self, version: Version, voxels: Voxels, asked_at: float, cancelled: Cancelled) -> None:
         size = [(count - 1) * step + 1 for count, step in zip(voxels.size, voxels.step, strict=True)]
         params = {"version": version.number, "level": voxels.level, "start": voxels.start, "size": size}
+        params |= voxels.frame
         request = self._request(
             f"{scan_path(version.name)}/watch", params | {"waited_ms": _waited_ms(asked_at)}
         )
@@ -241,4 +243,4 @@ class Gateway:
 
     def stats(self, part: Part, options: Mapping[str, Any], _transfer: Transfer, /) -> Fields:
         where = {"level": part.level, "start": part.start, "size": part.size, "version": part.version or None}
-        return self._json(f"{scan_path(part.name)}/stats", "voxels", True, **where, **options)
+        return self._json(f"{scan_path(part.name)}/stats", "voxels", True, **where, **part.frames, **options)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from microtome._types import refusing
 from microtome.errors import BadIndexError, OutOfMemoryError
 
-# Fills a C-ordered array with the voxels of three rising ranges: z, y and x.
+# Fills a C-ordered array with the voxels of rising ranges: time and channel if there are any, z, y and x.
 ReadBox = Callable[[list[range], NDArray[Any]], None]
 
 
@@ -45,22 +45,24 @@ def _parse(key: object, shape: tuple[int, ...]) -> tuple[list[range], tuple[Any,
     return ranges, tuple(reshape)
 
 
-def _read(ranges: list[range], shape: tuple[int, ...], dtype: np.dtype[Any], read: ReadBox) -> NDArray[Any]:
-    spatial, channels = ranges[:3], ranges[3:]
-    out = np.empty((*map(len, spatial), *shape[3:]), dtype)
+def _read(
+    ranges: list[range], shape: tuple[int, ...], dtype: np.dtype[Any], read: ReadBox, axes: int
+) -> NDArray[Any]:
+    spatial, channels = ranges[:axes], ranges[axes:]
+    out = np.empty((*map(len, spatial), *shape[axes:]), dtype)
     flips = tuple(slice(None, None, 1 if axis.step > 0 else -1) for axis in spatial)
     if out.size:
         read([axis[flip] for axis, flip in zip(spatial, flips, strict=True)], out)
-    if channels and channels[0] != range(shape[3]):
-        out = out.take(channels[0], axis=3)
+    if channels and channels[0] != range(shape[axes]):
+        out = out.take(channels[0], axis=axes)
     return out[flips]
 
 
-def index(key: object, shape: tuple[int, ...], dtype: np.dtype[Any], read: ReadBox) -> Any:
-    """What `array[key]` would be, if the scan were an array."""
+def index(key: object, shape: tuple[int, ...], dtype: np.dtype[Any], read: ReadBox, axes: int = 3) -> Any:
+    """What `array[key]` would be, if the scan were an array. `axes` counts all but that of colours."""
     with refusing("the index is invalid", BadIndexError):
         ranges, reshape = _parse(key, shape)
     try:
-        return _read(ranges, shape, dtype, read)[reshape]
+        return _read(ranges, shape, dtype, read, axes)[reshape]
     except MemoryError as error:
         raise OutOfMemoryError(str(error) or "out of memory") from None

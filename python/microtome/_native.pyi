@@ -2,7 +2,7 @@ from collections.abc import Callable, Sequence
 from typing import TypeAlias
 
 _Progress: TypeAlias = Callable[[int, int], object] | None
-_Read: TypeAlias = Callable[[list[int], list[int]], tuple[memoryview, list[str]] | None]
+_Read: TypeAlias = Callable[[list[int], list[int], int, int], tuple[memoryview, list[str]] | None]
 
 class PlaneSpec: ...
 class StatisticsOptions: ...
@@ -59,6 +59,8 @@ class Client:
         start: list[int],
         size: list[int],
         step: list[int],
+        time: int,
+        channel: int,
         out: memoryview,
         /,
     ) -> None: ...
@@ -102,6 +104,8 @@ class Client:
         level: int,
         box: tuple[Sequence[int], Sequence[int]] | None,
         version: int,
+        time: int | None,
+        channel: int | None,
         memory_bytes: int,
         progress: _Progress,
         /,

@@ -96,15 +96,21 @@ class Nodes:
     ) -> Version:
         """The native client has seen whatever its caller has, so it confirms the version itself."""
         box = None if part.size is None else (part.start or (0, 0, 0), part.size)
+        frames = part.frames.get("time"), part.frames.get("channel")
         return self.describe(
-            self.client.export(part.name, os.fsencode(path), part.level, box, part.version, *transfer)
+            self.client.export(
+                part.name, os.fsencode(path), part.level, box, part.version, *frames, *transfer
+            )
         )
 
     def read(self, version: Version, voxels: Voxels, out: memoryview) -> None:
-        self.client.read_box(_native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, out)
+        frame = voxels.frame.get("time", 0), voxels.frame.get("channel", 0)
+        self.client.read_box(
+            _native_of(version), voxels.level, voxels.start, voxels.size, voxels.step, *frame, out
+        )
 
     def stats(self, part: Part, options: Mapping[str, Any], transfer: Transfer, /) -> Fields:
-        fields = {**options, "level": part.level, "version": part.version}
+        fields = {**options, **part.frames, "level": part.level, "version": part.version}
         if part.size is not None:
             fields["box"] = part.start or (0, 0, 0), part.size
         how = filled(_native.StatisticsOptions(), fields)

@@ -1,6 +1,7 @@
 """An open scan: slices of it, and its voxels as an array."""
 
 import contextlib
+import itertools
 import math
 import os
 import time
@@ -108,12 +109,18 @@ class Scan:
         self._opened = self._shared.opened.info(level)
         self.name = self._opened.name
         self.version = self._opened.version
-        self.shape = (*reversed(self._opened.dims), *channel_axis(self._opened.type))  # z, y, x
+        counts = {"time": self._opened.time_points, "channel": self._opened.channels}
+        self._frames = {axis: count for axis, count in counts.items() if count > 1}
+        self.axes = "".join(axis[0] for axis in self._frames) + "zyx"  # Colours come after these.
+        self.shape = (*self._frames.values(), *reversed(self._opened.dims), *channel_axis(self._opened.type))
         self.dtype = DTYPES[self._opened.type]
         self.ndim = len(self.shape)
         self.size = math.prod(self.shape)
         self.nbytes = self.size * self.dtype.itemsize
-        self.chunks = tuple(min(_EXTENT_STEP, length) for length in self.shape)
+        self.chunks = tuple(
+            1 if axis < len(self._frames) else min(_EXTENT_STEP, length)
+            for axis, length in enumerate(self.shape)
+        )
 
     @property
     def info(self) -> ScanInfo:
@@ -241,16 +248,24 @@ class Scan:
         return self._shared.opened.fields(self._level)
 
     def __getitem__(self, key: object) -> Any:
-        """Stored values, indexed [z, y, x] by integers, slices, ... and None."""
-        return _indexing.index(key, self.shape, self.dtype, self._read)
+        """Stored values, indexed [z, y, x] by integers, slices, ... and None.
+
+        The time point and then the channel come first, each only if the scan has several.
+        """
+        return _indexing.index(key, self.shape, self.dtype, self._read, len(self.axes))
 
     def _read(self, ranges: list[range], out: NDArray[Any]) -> None:
         self._verify()
-        axes = ranges[::-1]
+        axes = ranges[::-1][:3]
         steps = [axis.step if len(axis) > 1 else 1 for axis in axes]
         voxels = Voxels(self._level, [axis.start for axis in axes], list(map(len, axes)), steps)
         self._connection.require_newest(self._shared.opened)
-        self._connection.transport.read(self._shared.opened, voxels, out.data.cast("B"))
+        frames = list(itertools.product(*ranges[:-3]))
+        for index, part in zip(frames, out.reshape(len(frames), -1), strict=True):
+            frame = dict(zip(self._frames, index, strict=True))
+            self._connection.transport.read(
+                self._shared.opened, replace(voxels, frame=frame), part.data.cast("B")
+            )
         self._connection.require_newest(self._shared.opened)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:

@@ -62,6 +62,7 @@ class Voxels:
     start: list[int]
     size: list[int]
     step: list[int]
+    frame: Mapping[str, int] = field(default_factory=dict)  # "time" and "channel", if the scan has several.
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,7 @@ class Part:
     start: Sequence[int] | None
     size: Sequence[int] | None
     version: int  # The one that must be current, or 0.
+    frames: Mapping[str, int]  # Whichever of "time" and "channel" were given.
 
 
 @dataclass(frozen=True)

@@ -61,6 +61,8 @@ class Plane(TypedDict, total=False):
     interp: Literal["auto", "linear", "nearest"]  # "auto", the default, never blends labels.
     fill: float
     level: int | Literal["auto"]
+    time: int
+    channel: int
     slab: Literal[
         "max", "min", "mean"
     ]  # With `samples` and `w`, with a thickness, or through the whole scan.
@@ -80,7 +82,7 @@ class FileOptions(TypedDict, total=False):
     series: str
     time: int
     channel: int
-    depth: Literal["time", "channel", "files"]
+    depth: Literal["time", "channel", "files", "none"]
     order: Literal["rising", "falling", "signed", "trigger", "clock"]
     absent_is_blank: bool
     resample: bool
@@ -99,6 +101,10 @@ class ArrayOptions(TypedDict, total=False):
     unit: str  # Of real values, such as "HU".
     window: tuple[float, float]  # centre, width
     labels: bool
+    axes: str  # A letter for each axis, as in "tczyx": t is time, c the channel, and s the colours of RGB.
+    times: Sequence[float]  # Of each time point, in seconds.
+    channel_names: Sequence[str]
+    channel_colours: Sequence[str]  # As "#00ff00".
     # Text that differs whenever the voxels do. Without it, an ingest can be neither resumed nor shared.
     fingerprint: str
     # For a stream, or a computation that does not repeat its values. It is your word that nothing else writes to it.
@@ -199,6 +205,8 @@ _PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
     "samples": partial(whole, what="samples"),
     "path": lambda points: list(map(_vector, np.asarray(points).tolist())),
     **dict.fromkeys(("mm", "background"), lambda value: bool(_real(value))),
+    "time": lambda value: whole(value, "time"),
+    "channel": lambda value: whole(value, "channel"),
     "level": lambda value: "auto" if str(value) == "auto" else whole(value, 'level, if not "auto",', bits=8),
 }
 
@@ -248,6 +256,19 @@ def _time(unix_ms: int | None) -> datetime | None:
     return None if unix_ms is None else datetime.fromtimestamp(unix_ms / 1000, UTC)
 
 
+def _window(fields: Mapping[str, float] | None) -> tuple[float, float] | None:
+    return None if fields is None else (fields["centre"], fields["width"])
+
+
+@dataclass(frozen=True)
+class ChannelInfo:
+    """One of several channels. What is unknown is empty."""
+
+    name: str
+    colour: str  # As "#00ff00".
+    window: tuple[float, float] | None
+
+
 @dataclass(frozen=True)
 class ScanInfo:
     """One version of a scan, at one resolution level. `dims`, `spacing` and `origin` are x, y, z."""
@@ -277,6 +298,12 @@ class ScanInfo:
     protected: bool
     deleted: datetime | None  # These two are set only in a listing of deleted versions.
     kept_until: datetime | None
+    time_points: int = 1
+    channels: int = 1
+    times: tuple[float, ...] = ()  # Of each time point, if they are known and at most 2,048.
+    time_step: float | None = None  # If they are evenly spaced.
+    time_unit: str | None = None  # "s", or "%" of a heartbeat or a breath.
+    channel_info: tuple[ChannelInfo, ...] = ()  # Empty for one channel.
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle may be saved, so it leaves out the patient's attributes."""
@@ -293,18 +320,27 @@ class ScanInfo:
 
     @classmethod
     def of(cls, fields: Mapping[str, Any], level: int = 0) -> Self:
-        affine, spacing, window = fields["affine"], fields["spacing_mm"], fields["window"]
+        affine, spacing = fields["affine"], fields["spacing_mm"]
         plain = ("name", "version", "type", "levels", "slope", "intercept", "labels", "source")
         return cls(
             **{key: fields[key] for key in plain},
             **{key: fields[key] for key in ("unit", "inverted", "space", "digest", "protected")},
             level=level,
+            time_points=fields.get("time_points", 1),
+            channels=fields.get("channels", 1),
+            times=tuple(fields.get("times", ())),
+            time_step=fields.get("time_step"),
+            time_unit=fields.get("time_unit"),
+            channel_info=tuple(
+                ChannelInfo(each["name"], each["colour"], _window(each["window"]))
+                for each in fields.get("channel_info", ())
+            ),
             attributes=fields["attributes"],
             origin=fields["origin_mm"] and tuple(fields["origin_mm"]),
             dims=tuple(fields["dims"]),
             affine=affine and tuple(map(tuple, affine)),
             spacing=spacing and tuple(spacing),
-            window=window and (window["centre"], window["width"]),
+            window=_window(fields["window"]),
             doubts=tuple(fields["doubts"]),
             crc32=fields["voxels_crc32"],
             deleted=_time(fields.get("deleted_unix_ms")),

@@ -196,11 +196,13 @@ Stored ingest_path(const std::shared_ptr<Client>& owner, const std::string& name
 
 ScanInfo export_path(const std::shared_ptr<Client>& owner, const std::string& name, const std::string& path,
                      std::uint32_t level, const std::optional<std::pair<Dims, Dims>>& corners,
-                     std::uint64_t version, std::size_t memory_bytes, const py::object& progress) {
+                     std::uint64_t version, std::optional<std::uint32_t> time,
+                     std::optional<std::uint32_t> channel, std::size_t memory_bytes,
+                     const py::object& progress) {
   constexpr Duration kGrace = 5s;  // To remove its draft.
   const auto box = corners ? std::optional(Box{corners->first, corners->second}) : std::nullopt;
   const auto work = [=, client = for_any_thread(owner)](const TransferOptions& options) {
-    return export_file(*client, name, path, {options, box, {}, level, version});
+    return export_file(*client, name, path, {options, box, {}, level, version, {time, channel}});
   };
   return transfer(memory_bytes, progress, work, kGrace).get();
 }
@@ -226,11 +228,11 @@ py::bytes encode_slice(const Slice& slice, const std::string& extension,
 
 // `out` is a one-dimensional buffer of bytes.
 void read_box(Client& client, const ScanInfo& scan, std::uint32_t level, const Dims& start, const Dims& size,
-              const Dims& step, const py::buffer& out) {
+              const Dims& step, std::uint32_t time, std::uint32_t channel, const py::buffer& out) {
   const py::buffer_info buffer = out.request(true);
   const std::span voxels(static_cast<std::byte*>(buffer.ptr), buffer.size);
   run_interruptibly([&](const std::stop_token& stop) {
-    return client.read_box(scan, level, {start, size}, voxels, stop, step);
+    return client.read_box(scan, level, {start, size}, voxels, stop, step, {time, channel});
   });
 }
 
@@ -266,6 +268,8 @@ void bind_options(py::module_& module) {
       .def_readwrite("interp", &PlaneSpec::interp)
       .def_readwrite("fill", &PlaneSpec::fill)
       .def_readwrite("level", &PlaneSpec::level)
+      .def_readwrite("time", &PlaneSpec::time)
+      .def_readwrite("channel", &PlaneSpec::channel)
       .def_readwrite("in_level", &PlaneSpec::in_level)
       .def_readwrite("slab", &PlaneSpec::slab)
       .def_readwrite("samples", &PlaneSpec::samples)
@@ -287,6 +291,10 @@ void bind_options(py::module_& module) {
       .def_readwrite("labels", &StatisticsOptions::labels)
       .def_readwrite("bins", &StatisticsOptions::bins)
       .def_readwrite("range", &StatisticsOptions::range)
+      .def_property("time", nullptr,
+                    [](StatisticsOptions& how, std::uint32_t time) { how.frame.time = time; })
+      .def_property("channel", nullptr,
+                    [](StatisticsOptions& how, std::uint32_t channel) { how.frame.channel = channel; })
       .def_property("box", nullptr, [](StatisticsOptions& how, const std::array<Dims, 2>& box) {
         how.box = {box[0], box[1]};
       });

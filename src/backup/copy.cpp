@@ -37,12 +37,17 @@ class ResumingSink final : public Sink {
   [[nodiscard]] Access access() const override { return Access::any_box; }
   [[nodiscard]] Dims alignment() const override { return image_->alignment(); }
   Result<> finish() override { return image_->finish(); }
+  Result<> select_frame(FrameIndex frame) override {
+    has_frames_ = true;
+    return image_->select_frame(frame);
+  }
 
   Result<> write(std::uint32_t level, const Box& part, ByteView voxels) override {
     Box box = part;
     box.start[2] += first_plane_;
     MT_TRY(job_.throttle.wait(static_cast<double>(voxels.size()), job_.transfer.stop));
     MT_TRY(image_->write(level, box, voxels));
+    if (has_frames_) return {};  // The note names no frame, so such a copy starts afresh.
 
     const std::scoped_lock lock(mutex_);
     for (std::uint32_t z = box.start[2]; z < client::end_of(box, 2); ++z)
@@ -62,7 +67,36 @@ class ResumingSink final : public Sink {
   std::uint32_t whole_planes_;
   std::vector<std::uint64_t> written_;  // The voxels of each plane.
   const Path note_;
+  bool has_frames_ = false;
 };
+
+Result<formats::Reader> open_array(const Job& job, const Volume& volume, const Path& copy,
+                                   FrameIndex frame = {}) {
+  Result<formats::zarr::Array> array = formats::zarr::read_array(copy / "0");
+  if (!array) return damaged(copy, array.error().message);
+  const bool colour = volume.type == VoxelType::rgb8;
+  formats::zarr::Shape shape(volume.dims.rbegin(), volume.dims.rend());
+  formats::zarr::Shape corner(3);
+  for (const auto& [count, index] :
+       {std::pair(colour ? 3 : volume.channels, frame.channel), {volume.time_points, frame.time}}) {
+    if (count == 1) continue;
+    shape.insert(shape.begin(), count);
+    corner.insert(corner.begin(), index);
+  }
+  if (array->shape != shape || array->sample != formats::sample_of(colour ? VoxelType::uint8 : volume.type))
+    return damaged(copy, "its array has the wrong shape or type");
+
+  const std::size_t x = shape.size() - 1;
+  formats::zarr::View view{*std::move(array), {x, x - 1, x - 2}, corner};
+  if (colour) view.axes[3] = x - 3;
+  formats::Reader reader{volume};
+  const formats::OpenOptions options{.memory_bytes = job.transfer.memory_bytes / 4};
+  std::vector<formats::Series> series;
+  formats::Watch watch;
+  reader.read = MT_TRY(
+      formats::chunks::box_reader({copy, options, series, watch}, std::move(view), options.memory_bytes));
+  return reader;
+}
 
 class CopySource final : public Source {
  public:
@@ -78,32 +112,17 @@ class CopySource final : public Source {
     return read ? read : damaged(copy_, read.error().message);
   }
 
+  Result<> select_frame(FrameIndex frame) override {
+    reader_.read = MT_TRY(open_array(job_, reader_.volume, copy_, frame)).read;
+    return {};
+  }
+
  private:
   const Job& job_;
-  const formats::Reader reader_;
+  formats::Reader reader_;
   const Path copy_;
   const double cost_;
 };
-
-Result<formats::Reader> open_array(const Job& job, const Volume& volume, const Path& copy) {
-  Result<formats::zarr::Array> array = formats::zarr::read_array(copy / "0");
-  if (!array) return damaged(copy, array.error().message);
-  const bool colour = volume.type == VoxelType::rgb8;
-  formats::zarr::Shape shape(volume.dims.rbegin(), volume.dims.rend());
-  if (colour) shape.insert(shape.begin(), 3);
-  if (array->shape != shape || array->sample != formats::sample_of(colour ? VoxelType::uint8 : volume.type))
-    return damaged(copy, "its array has the wrong shape or type");
-
-  formats::zarr::View view{*std::move(array), {2, 1, 0}, formats::zarr::Shape(shape.size())};
-  if (colour) view.axes = {3, 2, 1, 0};
-  formats::Reader reader{volume};
-  const formats::OpenOptions options{.memory_bytes = job.transfer.memory_bytes / 4};
-  std::vector<formats::Series> series;
-  formats::Watch watch;
-  reader.read = MT_TRY(
-      formats::chunks::box_reader({copy, options, series, watch}, std::move(view), options.memory_bytes));
-  return reader;
-}
 
 Result<> write_copy(const Job& job, const ScanInfo& scan, const Path& copy, std::uint32_t first_plane,
                     const Path& note) {
@@ -168,11 +187,10 @@ Result<> make_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
   return sync_folder(home);
 }
 
-Result<> check_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
-  const Volume& volume = scan.volume;
-  MT_TRY(uncache(copy));
-  MT_TRY(check_metadata(volume, copy));
-  CopySource source(job, MT_TRY(open_array(job, volume, copy)), copy, kCheckCost);
+namespace {
+
+Result<std::uint32_t> crc_of_selected_frame(const Job& job, Source& source) {
+  const Volume& volume = source.volume();
   const client::Blocks blocks({{}, volume.dims}, {}, kCheckUnit, kCheckBytes / voxel_bytes(volume.type));
   client::VolumeCrc crc(volume);
   const auto check = [&](std::size_t number, Bytes& voxels) -> Result<> {
@@ -185,7 +203,22 @@ Result<> check_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
   flow::Group group(job.transfer.stop);
   flow::start<Bytes>(group, {.count = blocks.size(), .window = kMostCheckers, .leaf = check});
   MT_TRY(group.wait());
-  if (crc.value() == scan.voxels_crc32) return {};
+  return crc.value();
+}
+
+}  // namespace
+
+Result<> check_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
+  const Volume& volume = scan.volume;
+  MT_TRY(uncache(copy));
+  MT_TRY(check_metadata(volume, copy));
+  CopySource source(job, MT_TRY(open_array(job, volume, copy)), copy, kCheckCost);
+  std::uint32_t crc = 0;
+  for (std::uint32_t frame = 0; frame < volume.frames(); ++frame) {
+    if (frame > 0) MT_TRY(source.select_frame(volume.frame_at(frame)));
+    crc ^= client::crc_in_frame(volume, frame, MT_TRY(crc_of_selected_frame(job, source)));
+  }
+  if (crc == scan.voxels_crc32) return {};
   return damaged(copy, "its voxels do not match the checksum taken at ingest");
 }
 

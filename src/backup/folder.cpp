@@ -115,7 +115,8 @@ Path Folder::home_of(const std::string& name) const {
 }
 
 Path Folder::copy_of(const ScanInfo& scan) const {
-  const Json voxels{scan.volume.dims, scan.volume.type, scan.voxels_crc32};
+  Json voxels{scan.volume.dims, scan.volume.type, scan.voxels_crc32};
+  if (scan.volume.frames() > 1) voxels.push_back({scan.volume.time_points, scan.volume.channels});
   return home_of(scan.name) / fmt::format("v{}-{:08x}.zarr", scan.version, checksum(voxels));
 }
 
@@ -128,7 +129,10 @@ Result<Record> Folder::read(const Path& home) {
 }
 
 Result<> Folder::write(const Record& record) const {
-  return write_checked(home_of(record.name) / kRecord, record);
+  Json stored = record;
+  stored["scan"] = record.scan.transform(stored_json);
+  std::ranges::transform(record.displaced, stored["displaced"].begin(), stored_json);
+  return write_checked(home_of(record.name) / kRecord, stored);
 }
 
 Result<Origin> Folder::origin() const {

@@ -50,7 +50,7 @@ struct Job {
 };
 
 inline std::uint64_t bytes_in(const ScanInfo& scan) {
-  return Box{{}, scan.volume.dims}.voxels() * voxel_bytes(scan.volume.type);
+  return scan.volume.frames() * Box{{}, scan.volume.dims}.voxels() * voxel_bytes(scan.volume.type);
 }
 
 struct BackupOptions {

@@ -26,6 +26,7 @@ std::string scan_digest(const ScanInfo& scan) {
     if (volume.spacing_mm) add("spacing", *volume.spacing_mm);
     if (volume.origin_mm) add("origin", *volume.origin_mm);
   }
+  if (volume.frames() > 1) text += fmt::format(" frames {} {}", volume.time_points, volume.channels);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
   return fmt::format("mt{}-{:02x}", by_crc ? 0 : 1, fmt::join(std::span(digest).first<16>(), ""));

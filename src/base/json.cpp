@@ -3,11 +3,16 @@
 #include <algorithm>
 
 namespace microtome {
+namespace {
+constexpr std::string_view kFramesMark = " in frames (needs release 0.8)";
+}  // namespace
 
 void to_json(Json& out, const VoxelType& type) { out = type_name(type); }
 
 void from_json(const Json& in, VoxelType& type) {
-  const auto parsed = parse_type(in.get<std::string>());
+  std::string_view name = in.get_ref<const std::string&>();
+  if (name.ends_with(kFramesMark)) name.remove_suffix(kFramesMark.size());
+  const auto parsed = parse_type(name);
   if (!parsed) throw Json::other_error::create(501, parsed.error().message, &in);
   type = *parsed;
 }
@@ -25,22 +30,31 @@ void from_json(const Json& in, DisplayWindow& window) {
   dims, type, slope, intercept, affine, spacing_mm, window, inverted, labels, source, doubts
 // Older records lack these.
 #define MT_OPTIONAL_VOLUME_FIELDS unit, origin_mm, space
+#define MT_FRAME_FIELDS time_points, channels, times, time_step, time_unit, channel_info
 #define MT_SCAN_FIELDS name, version, levels, voxels_crc32, created_unix_ms
 #define MT_DELETED_FIELDS deleted_unix_ms, kept_until_unix_ms
 
+namespace {
+void add_frames(Json& nlohmann_json_j, const Volume& nlohmann_json_t) {
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_FRAME_FIELDS)
+}
+}  // namespace
+
 void to_json(Json& nlohmann_json_j, const Volume& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_VOLUME_FIELDS, MT_OPTIONAL_VOLUME_FIELDS)
+  if (nlohmann_json_t.frames() != 1) add_frames(nlohmann_json_j, nlohmann_json_t);
 }
 
 void from_json(const Json& nlohmann_json_j, Volume& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, MT_VOLUME_FIELDS)
   const Volume nlohmann_json_default_obj;
-  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, MT_OPTIONAL_VOLUME_FIELDS)
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, MT_OPTIONAL_VOLUME_FIELDS, MT_FRAME_FIELDS)
 }
 
 void to_json(Json& nlohmann_json_j, const ScanInfo& nlohmann_json_t) {
   to_json(nlohmann_json_j, nlohmann_json_t.volume);
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_SCAN_FIELDS, attributes, voxels_hash)
+  add_frames(nlohmann_json_j, nlohmann_json_t.volume);
   nlohmann_json_j["protected"] = nlohmann_json_t.is_protected;
   nlohmann_json_j["digest"] = scan_digest(nlohmann_json_t);
   if (nlohmann_json_t.deleted_unix_ms) {
@@ -58,6 +72,17 @@ void from_json(const Json& nlohmann_json_j, ScanInfo& nlohmann_json_t) {
   nlohmann_json_t.is_protected = nlohmann_json_j.value("protected", false);
   const ScanInfo nlohmann_json_default_obj;
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, voxels_hash, layout_epoch, MT_DELETED_FIELDS)
+}
+
+Json stored_json(const ScanInfo& scan) {
+  Json out = scan;
+  if (scan.volume.frames() > 1) {
+    out["type"] = std::string(type_name(scan.volume.type)).append(kFramesMark);
+  } else {
+#define MT_ERASE(field) out.erase(#field);
+    NLOHMANN_JSON_PASTE(MT_ERASE, MT_FRAME_FIELDS)
+  }
+  return out;
 }
 
 bool is_plain_text(std::string_view text) {

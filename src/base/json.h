@@ -23,6 +23,8 @@ void to_json(Json& out, const VoxelType& type);
 void from_json(const Json& in, VoxelType& type);
 void to_json(Json& out, const DisplayWindow& window);
 void from_json(const Json& in, DisplayWindow& window);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChannelInfo, name, colour, window)
+// A volume of one frame has none of the fields of frames.
 void to_json(Json& out, const Volume& volume);
 void from_json(const Json& in, Volume& volume);
 // The volume's fields stand beside the scan's own, as `microtome info --json` prints them.
@@ -48,5 +50,10 @@ Result<T> decode(const Json& json) {
     return fail(Code::invalid, "{}", error.what());
   }
 }
+
+// A scan as records and commits spell it. Release 0.7 ignores the counts of frames, and would take the first
+// frame for the whole scan. So a scan with several has a voxel type which that release refuses. Any other
+// is spelt just as that release spells it.
+Json stored_json(const ScanInfo& scan);
 
 }  // namespace microtome

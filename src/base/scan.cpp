@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/frame_info.h"
 #include "base/json.h"
 #include "base/printable.h"
 
@@ -51,6 +52,53 @@ Volume level_volume(const Volume& volume, std::uint32_t level) {
     }
   }
   return reduced;
+}
+
+Result<Volume> picked_volume(const Volume& volume, const FramePick& pick) {
+  MT_TRY(check_frame(pick.in_scan(), volume.time_points, volume.channels));
+  Volume picked = volume;
+  if (pick.time) {
+    picked.time_points = 1;
+    picked.times.clear();
+    picked.time_step.reset();
+    picked.time_unit.reset();
+  }
+  if (pick.channel) {
+    picked.window = channel_window(volume, *pick.channel);
+    picked.channels = 1;
+    picked.channel_info.clear();
+  }
+  return picked;
+}
+
+std::string describe_size(const Volume& volume) {
+  std::string text = fmt::format("{} x {} x {}", volume.dims[0], volume.dims[1], volume.dims[2]);
+  if (volume.time_points > 1) text += fmt::format(" x {}t", volume.time_points);
+  if (volume.channels > 1) text += fmt::format(" x {}c", volume.channels);
+  return text;
+}
+
+Result<> check_frame_info(const Volume& volume) {
+  const auto finite = [](double number) { return std::isfinite(number); };
+  if (!volume.times.empty() &&
+      (volume.times.size() != volume.time_points || volume.time_points > kMaxListedTimes))
+    return fail(Code::invalid, "there must be one time for each time point, and at most {}", kMaxListedTimes);
+  if (!std::ranges::all_of(volume.times, finite) || !finite(volume.time_step.value_or(0)))
+    return fail(Code::invalid, "times must be finite");
+  if (volume.time_unit && volume.time_unit != "s" && volume.time_unit != "%")
+    return fail(Code::invalid, "the unit of times must be s or %");
+  if (!volume.channel_info.empty() && volume.channel_info.size() != volume.channels)
+    return fail(Code::invalid, "{} channels are described, and the scan has {}", volume.channel_info.size(),
+                volume.channels);
+  for (const auto& [name, colour, window] : volume.channel_info) {
+    if (name.size() > kMaxChannelNameBytes || !is_plain_text(name))
+      return fail(Code::invalid, "a channel's name must be at most {} bytes of text", kMaxChannelNameBytes);
+    if (!colour.empty() && !is_colour(colour))
+      return fail(Code::invalid, "a channel's colour must be like #00ff00, not {}", dump(colour));
+    if (window && !(finite(window->centre) && finite(window->width)))
+      return fail(Code::invalid, "a channel's window must be finite");
+  }
+  return {};
 }
 
 Result<> check_scan_name(std::string_view name) {

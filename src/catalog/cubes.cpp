@@ -26,9 +26,15 @@ std::uint32_t side_for(const Dims& counts) {
   return side;
 }
 
-std::uint64_t cells_wanted(Dims counts) {
+// Many frames would fill the few cells that suit one, so they spread as far as a cube of as many extents.
+std::uint64_t cells_wanted(const geometry::Shape& shape) {
+  Dims counts = geometry::grid_of(shape, 0).counts;
   std::ranges::sort(counts);
-  return ((std::uint64_t{counts[1]} * counts[2]) + kSliceExtentsPerCell - 1) / kSliceExtentsPerCell;
+  const std::uint64_t extents = Box{{}, counts}.voxels() * shape.frames();
+  std::uint64_t side = 0;
+  while (shape.frames() > 1 && side * side * side < extents) ++side;
+  return (std::max(std::uint64_t{counts[1]} * counts[2], side * side) + kSliceExtentsPerCell - 1) /
+         kSliceExtentsPerCell;
 }
 
 // A layout's nodes, divided into cells.
@@ -112,11 +118,11 @@ class Cells {
 }  // namespace
 
 struct Cubes::Rules {
-  Rules(const Layout& layout, VersionId version, const Dims& counts)
+  Rules(const Layout& layout, VersionId version, const geometry::Shape& shape)
       : before_steps{layout.steps.empty() ? layout.members : layout.first_members().value(),
                      layout.initial_nodes},
         cells(before_steps),
-        order(cells.deal(version, cells_wanted(counts))),
+        order(cells.deal(version, cells_wanted(shape))),
         steps(layout.steps.empty() ? std::nullopt : std::optional(Steps(layout))),
         members(layout.members.size()) {}
 
@@ -132,7 +138,7 @@ Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& sha
   const std::uint32_t side = side_for(counts);
   std::uint32_t cubes = 0;
   for (std::uint32_t level = 0; level < shape.levels; ++level) {
-    Level& added = levels_.emplace_back(geometry::grid_of(shape, level));
+    Level& added = levels_.emplace_back(geometry::grid_of(shape.at_frame(0), level));
     std::uint32_t stride = 1;
     for (std::size_t axis = 0; axis < 3; ++axis) {
       // An axis is cut into equal pieces, so that no cube is a sliver.
@@ -145,9 +151,12 @@ Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& sha
     cubes += stride;
   }
 
-  count_ = cubes;
-  rules_ = std::make_unique<const Rules>(layout, version, counts);
-  blocks_ = decltype(blocks_)(pieces(cubes, kBlockCubes));
+  frames_ = shape.frames();
+  frame_extents_ = levels_.back().grid.first + levels_.back().grid.size();
+  frame_cubes_ = cubes;
+  count_ = cubes * frames_;
+  rules_ = std::make_unique<const Rules>(layout, version, shape);
+  blocks_ = decltype(blocks_)(pieces(count_, kBlockCubes));
 }
 
 Cubes::~Cubes() {
@@ -173,7 +182,7 @@ const Cubes::Block& Cubes::deal_block(std::uint32_t number) const {
 }
 
 std::size_t Cubes::width_of(const geometry::Shape& shape) {
-  return kMostCells * std::min<std::size_t>(cells_wanted(geometry::grid_of(shape, 0).counts), kMostCells);
+  return kMostCells * std::min<std::size_t>(cells_wanted(shape), kMostCells);
 }
 
 void Cubes::Block::amend(CubeHolders& cube, std::uint64_t key, const Steps& steps) {
@@ -232,10 +241,9 @@ void Cubes::visit_holders(std::uint32_t cube, const Visit& visit) const {
 
 // A row of extents crosses the same cubes as most of its neighbours, so the stretches of a row that lie in
 // wanted cubes are worked out once for all of them.
-template <class CubeTest, class ExtentTest>
-std::vector<ExtentId> Cubes::select(ExtentId first, ExtentId end, const CubeTest& cube_wanted,
-                                    const ExtentTest& wanted) const {
-  std::vector<ExtentId> found;
+template <class CubeTest, class Visit>
+void Cubes::visit_first_frame(ExtentId first, ExtentId end, const CubeTest& cube_wanted,
+                              const Visit& visit) const {
   for (const auto& [grid, steps] : levels_) {
     if (first >= grid.first + grid.size() || end <= grid.first) continue;
     const std::uint32_t width = grid.counts[0];
@@ -252,9 +260,26 @@ std::vector<ExtentId> Cubes::select(ExtentId first, ExtentId end, const CubeTest
       }
       for (const std::uint32_t x : known->second) {
         const ExtentId extent = grid.first + (row * width) + x;
-        if (extent >= first && extent < end && wanted(base + steps[0][x], extent)) found.push_back(extent);
+        if (extent >= first && extent < end) visit(base + steps[0][x], extent);
       }
     }
+  }
+}
+
+template <class CubeTest, class ExtentTest>
+std::vector<ExtentId> Cubes::select(ExtentId first, ExtentId end, const CubeTest& cube_wanted,
+                                    const ExtentTest& wanted) const {
+  std::vector<ExtentId> found;
+  for (std::uint32_t frame = first / frame_extents_; frame < frames_ && frame * frame_extents_ < end;
+       ++frame) {
+    const ExtentId start = frame * frame_extents_;
+    const std::uint32_t first_cube = frame * frame_cubes_;
+    visit_first_frame(
+        std::max(first, start) - start, end - start,
+        [&](std::uint32_t cube) { return cube_wanted(first_cube + cube); },
+        [&](std::uint32_t cube, ExtentId extent) {
+          if (wanted(first_cube + cube, start + extent)) found.push_back(start + extent);
+        });
   }
   return found;
 }
@@ -286,10 +311,14 @@ std::vector<ExtentId> Cubes::moved_in(const Cubes& other, ExtentId first, Extent
 }
 
 std::uint32_t Cubes::cube(ExtentId extent) const {
+  const std::uint32_t frame = extent < frame_extents_ ? 0 : extent / frame_extents_;
+  if (frame >= frames_) return count_ - 1;
+  extent -= frame * frame_extents_;
   for (const Level& level : levels_) {
     if (!level.grid.holds(extent)) continue;
     const Dims cell = level.grid.cell(extent);
-    return level.steps[0][cell[0]] + level.steps[1][cell[1]] + level.steps[2][cell[2]];
+    return (frame * frame_cubes_) + level.steps[0][cell[0]] + level.steps[1][cell[1]] +
+           level.steps[2][cell[2]];
   }
   return count_ - 1;
 }
@@ -297,13 +326,14 @@ std::uint32_t Cubes::cube(ExtentId extent) const {
 // The cubes of a level count as equal, as they nearly are.
 Shares Cubes::shares_among(std::span<const NodeId> nodes) const {
   const auto among = [&](NodeId node) { return std::ranges::binary_search(nodes, node); };
-  const double extents = levels_.back().grid.first + levels_.back().grid.size();
+  const double extents = frame_extents_ * frames_;
   Shares shares{};
   for (const Level& level : levels_) {
     const std::uint32_t first = cube(level.grid.first);
     const std::uint32_t cubes = cube(level.grid.first + level.grid.size() - 1) + 1 - first;
-    for (std::uint32_t number = first; number < first + cubes; ++number) {
-      visit_holders(number, [&](const Holders& holders, double share) {
+    for (std::uint32_t index = 0; index < cubes * frames_; ++index) {
+      visit_holders((index / cubes * frame_cubes_) + first + (index % cubes), [&](const Holders& holders,
+                                                                                  double share) {
         shares.at(std::ranges::count_if(holders, among)) += share * level.grid.size() / extents / cubes;
       });
     }

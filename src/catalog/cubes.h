@@ -106,8 +106,15 @@ class Cubes {
   std::vector<ExtentId> select(ExtentId first, ExtentId end, const CubeTest& cube_wanted,
                                const ExtentTest& wanted) const;
 
+  template <class CubeTest, class Visit>
+  void visit_first_frame(ExtentId first, ExtentId end, const CubeTest& cube_wanted, const Visit& visit) const;
+
   VersionId version_;
-  std::vector<Level> levels_;
+  std::vector<Level>
+      levels_;  // Of the first frame. The extents and cubes of each other follow the one before.
+  std::uint32_t frames_ = 1;
+  std::uint32_t frame_extents_ = 0;
+  std::uint32_t frame_cubes_ = 0;
   std::uint32_t count_ = 0;
   std::unique_ptr<const Rules> rules_;
   mutable std::vector<std::atomic<const Block*>> blocks_;  // Owned. Each is null until it is dealt.

@@ -112,7 +112,7 @@ class AnyNodeDirectory final : public Directory {
 
   Result<ScanRecord> open(const std::string& name) override {
     MT_TRY(check_scan_name(name));
-    auto record = field<ScanRecord>(read("scan.open", {{"name", name}}), "record");
+    auto record = field<ScanRecord>(read("scan.open", {{"name", name}, {"format_level", 2}}), "record");
     if (record || record.error().code == Code::not_found) nodes_->opened_at = runtime_.now();
     return record;
   }
@@ -164,7 +164,8 @@ class AnyNodeDirectory final : public Directory {
   }
 
   Result<ScanRecord> commit_ingest(const PendingIngest& ingest, const ScanInfo& info) override {
-    const auto reply = write("ingest.commit", {{"ingest", ingest}, {"info", info}}, kIngestPatience);
+    const auto reply =
+        write("ingest.commit", {{"ingest", ingest}, {"info", stored_json(info)}}, kIngestPatience);
     if (!reply && another_node_may_help(reply.error())) {
       return fail(Code::unavailable, "cannot tell whether {} was committed: {}", dump(ingest.name),
                   reply.error().message);
@@ -404,7 +405,8 @@ class AnyNodeDirectory final : public Directory {
 
 Json list_request(const ListOptions& options) {
   Json request{{"prefix", options.prefix},   {"contains", options.contains}, {"where", options.where},
-               {"deleted", options.deleted}, {"after", options.after},       {"limit", options.limit}};
+               {"deleted", options.deleted}, {"after", options.after},       {"limit", options.limit},
+               {"format_level", 2}};
   if (options.mark) request["mark"] = *options.mark;
   return request;
 }

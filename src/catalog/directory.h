@@ -19,6 +19,18 @@ namespace microtome::catalog {
 // How long each step of an ingest waits for the catalog, or for nodes that it needs.
 inline constexpr Duration kIngestPatience = 60s;
 
+inline std::unexpected<Error> frames_need_upgrade() {
+  return fail(Code::invalid,
+              "time points and channels can be stored together only once every node has run release 0.8; "
+              "until then, choose one with --time and --channel");
+}
+
+inline std::unexpected<Error> frames_need_client(Code code, const ScanInfo& scan) {
+  return fail(code,
+              "version {} of {} has time points or channels, which need a client of release 0.8 or later",
+              scan.version, dump(scan.name));
+}
+
 // An ingest that has begun. It is abandoned unless it is renewed every few seconds.
 struct PendingIngest {
   std::string name;

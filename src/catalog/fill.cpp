@@ -5,10 +5,17 @@
 
 namespace microtome::geometry {
 
-void to_json(Json& out, const Shape& shape) { out = {shape.dims, shape.levels, shape.kept}; }
+void to_json(Json& out, const Shape& shape) {
+  out = {shape.dims, shape.levels, shape.kept};
+  if (shape.frames() > 1) out.push_back({shape.time_points, shape.channels});
+}
 
 void from_json(const Json& in, Shape& shape) {
   shape = {.dims = in.at(0), .levels = in.at(1), .kept = in.at(2)};
+  if (in.size() > 3) {
+    in.at(3).at(0).get_to(shape.time_points);
+    in.at(3).at(1).get_to(shape.channels);
+  }
   if (const auto sound = check_shape(shape); !sound)
     throw Json::other_error::create(501, sound.error().message, &in);
 }

@@ -6,6 +6,7 @@
 
 #include <charconv>
 
+#include "base/frame_info.h"
 #include "catalog/record.h"
 
 namespace microtome::catalog {
@@ -34,7 +35,7 @@ class Likeness {
   explicit Likeness(std::uint64_t word) : word_(word) {}
   Likeness(std::uint64_t import_hash, const ScanInfo& scan)
       : word_(kTag.with(version_id("likeness", import_hash)) | patient_of(scan.attributes, import_hash) |
-              kDepth.with(scan.volume.dims[2] <= kDepth.most() ? scan.volume.dims[2] : 0) |
+              kDepth.with(planes_in(scan.volume) <= kDepth.most() ? planes_in(scan.volume) : 0) |
               kCrc.with(scan.voxels_crc32)) {}
 
   // The word for the end images, which belongs to this word as this one does to the hash.

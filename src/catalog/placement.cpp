@@ -61,7 +61,8 @@ std::shared_ptr<const Placement> Placement::of(const Layout& layout, VersionId v
   auto& slot = recent.at(mix64(version + layout.members.size() + (layout.steps.size() << 16)) % kSlots);
   std::unique_lock lock(mutex);
   if (slot && slot->version_ == version && slot->shape_.dims == shape.dims &&
-      slot->shape_.levels == shape.levels && slot->shape_.kept == shape.kept && slot->layout_ == layout)
+      slot->shape_.levels == shape.levels && slot->shape_.kept == shape.kept &&
+      slot->shape_.frames() == shape.frames() && slot->layout_ == layout)
     return slot;
   lock.unlock();
   auto made = std::make_shared<const Placement>(layout, version, shape);

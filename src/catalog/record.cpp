@@ -59,7 +59,7 @@ Result<VersionId> identify(std::string_view claim, std::uint64_t nonce, std::opt
 }
 
 void to_json(Json& out, const ScanRecord& record) {
-  out = {{"info", record.info},
+  out = {{"info", stored_json(record.info)},
          {"nonce", record.nonce},
          {"layout", record.layout},
          {"layout_epoch", record.layout_epoch}};

@@ -23,8 +23,14 @@ struct VoxelSummary {
   std::uint64_t bytes = 0;
   std::uint32_t crc = 0;
   std::array<std::uint64_t, 2> hash{};
-  WindowSamples samples{};
+  WindowSamples samples{};  // Of the first channel.
+  std::vector<WindowSamples> later_channels{};
+
+  WindowSamples& of_channel(std::uint32_t channel) {
+    if (later_channels.size() < channel) later_channels.resize(channel);
+    return channel == 0 ? samples : later_channels[channel - 1];
+  }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VoxelSummary, bytes, crc, hash, samples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VoxelSummary, bytes, crc, hash, samples, later_channels)
 
 }  // namespace microtome::catalog

@@ -14,6 +14,7 @@ struct Arguments {
   std::optional<Dims> start;
   std::optional<Dims> size;
   std::uint32_t level = 0;
+  FramePick frames;
   std::size_t memory_mb = 0;
 };
 
@@ -27,7 +28,7 @@ Result<> export_scan(const Arguments& arguments, const Globals& globals) {
   const ScanInfo scan =
       MT_TRY(export_file(*client, arguments.name, arguments.output,
                          {job->options(arguments.memory_mb * 1'000'000), box, globals.started_at,
-                          arguments.level, arguments.expected_version}));
+                          arguments.level, arguments.expected_version, arguments.frames}));
   const std::string summary = job->summary();
   job.reset();
 
@@ -57,6 +58,8 @@ Action declare(CLI::App& app) {
   add_numbers(app, "--start", "X,Y,Z", arguments->start, "The box's first voxel; 0,0,0 by default")
       ->needs(size);
   app.add_option("--level", arguments->level, "The resolution level, in whose voxels the box is; 0 is full");
+  app.add_option("--time", arguments->frames.time, "Only this time point, from 0");
+  app.add_option("--channel", arguments->frames.channel, "Only this channel, from 0");
   add_memory_option(app, arguments->memory_mb);
   return [arguments](const Globals& globals) { return export_scan(*arguments, globals); };
 }

@@ -1,4 +1,5 @@
 #include "base/attributes.h"
+#include "base/frame_info.h"
 #include "base/printable.h"
 #include "cli/long_job.h"
 #include "cli/numbers.h"
@@ -51,9 +52,10 @@ Result<> dry_run(const Arguments& arguments, const Globals& globals) {
     globals.print({{"error", code_name(error.code)}, {"message", error.message}, {"series", series}}, "");
   }
   const Volume volume = MT_TRY(found.volume);
-  MT_TRY(geometry::check_shape({volume.dims, volume.type}));
+  MT_TRY(geometry::check_shape(geometry::shape_of({.volume = volume})));
   const Attributes attributes = MT_TRY(with_tags(found.attributes, MT_TRY(parse_tags(arguments.tags))));
   Json object = volume;
+  object.update({{"time_points", volume.time_points}, {"channels", volume.channels}});
   object["attributes"] = attributes;
   object["series"] = series;
   object["levels"] = geometry::with_levels(volume).levels;
@@ -136,9 +138,8 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
   if (share.count > 1) object["committed"] = true;
   const Volume& volume = scan.volume;
   for (const std::string& doubt : volume.doubts) remark("note: {}\n", printable(doubt));
-  globals.print(object,
-                fmt::format("{} version {}: {} x {} x {} {}, {}", scan.name, scan.version, volume.dims[0],
-                            volume.dims[1], volume.dims[2], type_name(volume.type), summary));
+  globals.print(object, fmt::format("{} version {}: {} {}, {}", scan.name, scan.version,
+                                    describe_size(volume), type_name(volume.type), summary));
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/frame_info.h"
 #include "base/printable.h"
 #include "catalog/drafts.h"
 #include "cli/admin.h"
@@ -58,10 +59,10 @@ std::string table(const std::vector<ScanInfo>& scans, bool deleted) {
   if (deleted) text += "    DELETED           KEPT UNTIL";
   for (const ScanInfo& scan : scans) {
     const Volume& volume = scan.volume;
-    const auto bytes = static_cast<double>(Box{{}, volume.dims}.voxels() * voxel_bytes(volume.type));
-    text += '\n' + fmt::format(kRow, printable(scan.name), width, scan.version,
-                               fmt::format("{}", fmt::join(volume.dims, " x ")), type_name(volume.type),
-                               format_bytes(bytes), minute(scan.created_unix_ms));
+    const auto bytes =
+        static_cast<double>(volume.frames() * Box{{}, volume.dims}.voxels() * voxel_bytes(volume.type));
+    text += '\n' + fmt::format(kRow, printable(scan.name), width, scan.version, describe_size(volume),
+                               type_name(volume.type), format_bytes(bytes), minute(scan.created_unix_ms));
     if (deleted)
       text += fmt::format("  {}  {}", minute(scan.deleted_unix_ms.value_or(0)),
                           minute(scan.kept_until_unix_ms.value_or(0)));

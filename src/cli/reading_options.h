@@ -7,14 +7,14 @@
 namespace microtome::cli {
 
 inline void add_reading_options(CLI::App& app, formats::OpenOptions& open, std::vector<std::string>& tags) {
-  app.add_option("--time", open.time, "Which time point, from 0");
-  app.add_option("--channel", open.channel, "Which channel, from 0");
+  app.add_option("--time", open.time, "Only this time point, from 0; by default all");
+  app.add_option("--channel", open.channel, "Only this channel, from 0; by default all");
   const auto among = [](const auto& names) {
     return CLI::IsMember(std::vector<std::string>(names.begin(), names.end()));
   };
   app.add_option_function<std::string>(
          "--depth", [&open](const std::string& name) { open.depth = formats::parse_depth(name).value(); },
-         "What is really the depth: the input's time points, its channels, or its numbered files")
+         "What is really the depth: the input's time points, its channels, its numbered files, or none")
       ->check(among(formats::kDepthNames));
   app.add_option_function<std::string>(
          "--order", [&open](const std::string& name) { open.order = formats::parse_order(name).value(); },

@@ -120,6 +120,8 @@ Result<> cut_slice(Arguments arguments, const Globals& globals) {
                {"type", scan.volume.type},
                {"size", {slice.width, slice.height}},
                {"level", slice.level},
+               {"time", request.frame.time},
+               {"channel", request.frame.channel},
                {"origin", request.origin},
                {"u", request.u},
                {"v", request.v},
@@ -193,6 +195,8 @@ void declare_sampling(CLI::App& app, PlaneSpec& plane) {
   app.add_option_function<std::string>("--level", set_level,
                                        "The resolution level: 0 is full, and auto suits the step")
       ->type_name("N|auto");
+  app.add_option("--time", plane.time, "The time point, from 0");
+  app.add_option("--channel", plane.channel, "The channel, from 0");
   app.add_option("--slab", plane.slab,
                  "Reduce several planes: max, min or mean; by default through the whole scan");
   app.add_option("--samples", plane.samples, "The slab's planes, centred on the plane; needs --w");

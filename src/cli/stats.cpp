@@ -64,6 +64,8 @@ Action declare(CLI::App& app) {
   add_numbers(app, "--start", "X,Y,Z", arguments->start, "The box's first voxel; 0,0,0 by default")
       ->needs(size);
   app.add_option("--level", options.level, "The resolution level, in whose voxels the box is; 0 is full");
+  app.add_option("--time", options.frame.time, "The time point to measure; 0 by default");
+  app.add_option("--channel", options.frame.channel, "The channel to measure; 0 by default");
   app.add_option("--bins", options.bins, "Add a histogram with this many bins, up to 4096");
   add_numbers(app, "--range", "LOW,HIGH", options.range, "The histogram's real values; by default all");
   add_memory_option(app, arguments->memory_mb);

@@ -33,7 +33,7 @@ BoxReader::BoxReader(Client::Parts& parts, const catalog::ScanRecord& record, Ti
 void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, const Deliver& deliver) {
   const auto leaf = [=, this, &pass, stop = group.stop()](std::size_t number, Block& block) -> Result<> {
     const Box box = pass.blocks[number];
-    MT_TRY(note_outage(read(pass.level, box, pass.rebuilds, block.blobs, block.voxels, stop)));
+    MT_TRY(note_outage(read(pass.frame, pass.level, box, pass.rebuilds, block.blobs, block.voxels, stop)));
     pass.fetched[number] = true;
     return deliver(box, block.voxels);
   };
@@ -45,10 +45,14 @@ void BoxReader::start(flow::Group& group, Pass& pass, std::size_t memory_bytes, 
 }
 
 Result<> BoxReader::wait(flow::Group& group, const std::function<void()>& tick) {
-  return group.wait([&] {
-    if (const Result<> whole = note_outage(watch_.look_ahead()); !whole) group.abort(whole.error());
+  // The last look comes after the group has ended. What it finds fails the next pass, if there is one.
+  if (!outlook_) group.abort(outlook_.error());
+  const Result<> ended = group.wait([&] {
+    if (outlook_) outlook_ = note_outage(watch_.look_ahead());
+    if (!outlook_) group.abort(outlook_.error());
     if (tick) tick();
   });
+  return ended || outlook_ ? ended : outlook_;
 }
 
 Result<> BoxReader::note_outage(Result<> outcome) {
@@ -56,35 +60,36 @@ Result<> BoxReader::note_outage(Result<> outcome) {
   return outcome;
 }
 
-Result<> BoxReader::read(std::uint32_t level, const Box& box, bool rebuilds, Bytes& blobs, Bytes& voxels,
-                         const std::stop_token& stop) {
+Result<> BoxReader::read(std::uint32_t frame, std::uint32_t level, const Box& box, bool rebuilds,
+                         Bytes& blobs, Bytes& voxels, const std::stop_token& stop) {
   voxels.resize(box_bytes(shape().type, box));
-  if (Result<> fetched = fetch(watch_.extents_of(level, box), blobs, stop); !fetched) {
+  if (Result<> fetched = fetch(watch_.extents_of(frame, level, box), blobs, stop); !fetched) {
     const bool lost = fetched.error().code == Code::unavailable;
-    return lost && rebuilds && level > 0 ? rebuild(level, box, voxels, stop) : fetched;
+    return lost && rebuilds && level > 0 ? rebuild(frame, level, box, voxels, stop) : fetched;
   }
   blobs.spare(64);  // The decoder may read past a blob's end.
-  const geometry::Grid grid = geometry::grid_of(shape(), level);
+  const geometry::Grid grid = geometry::grid_of(shape().at_frame(frame), level);
   return ops::for_each_blob(blobs.view(), [&](ExtentId extent, ByteView blob) {
     return geometry::copy_extent(shape().type, blob, grid.box(grid.cell(extent)), voxels.span(), box);
   });
 }
 
 // Reads the box one extent at a time, so that only those which are lost are made again.
-Result<> BoxReader::rebuild(std::uint32_t level, const Box& box, Bytes& voxels, const std::stop_token& stop) {
+Result<> BoxReader::rebuild(std::uint32_t frame, std::uint32_t level, const Box& box, Bytes& voxels,
+                            const std::stop_token& stop) {
   constexpr std::uint32_t kStep = geometry::kExtentStep;
   const Blocks parts(box, {}, {kStep, kStep, kStep}, 0);
   Bytes blobs;
   Bytes part;
   if (parts.size() == 1) {
     const Box finer = watch_.source_of(level, box);
-    MT_TRY(read(level - 1, finer, true, blobs, part, stop));
+    MT_TRY(read(frame, level - 1, finer, true, blobs, part, stop));
     geometry::halve(shape().type, watch_.version()->record.info.volume.labels, part.view(), finer, finer,
                     voxels.span(), shape().step_to(level));
     return {};
   }
   for (std::size_t number = 0; number < parts.size(); ++number) {
-    MT_TRY(read(level, parts[number], true, blobs, part, stop));
+    MT_TRY(read(frame, level, parts[number], true, blobs, part, stop));
     for_each_stretch(shape().type, box, parts[number],
                      [&](std::size_t to, std::size_t from, std::size_t length) {
                        std::memcpy(voxels.data() + to, part.data() + from, length);

@@ -44,7 +44,9 @@ class BoxReader {
   [[nodiscard]] std::stop_token outage() const { return outage_.get_token(); }
 
   // The pass lives as long as the reader.
-  Pass& plan(std::uint32_t level, const Blocks& blocks) { return watch_.plan(level, blocks); }
+  Pass& plan(std::uint32_t frame, std::uint32_t level, const Blocks& blocks) {
+    return watch_.plan(frame, level, blocks);
+  }
   // Delivers the blocks in any order, from several of the group's threads, within about `memory_bytes`.
   void start(flow::Group& group, Pass& pass, std::size_t memory_bytes, const Deliver& deliver);
   // As `group.wait`, but fails as `unavailable` as soon as any block that is planned has lost both
@@ -52,16 +54,18 @@ class BoxReader {
   Result<> wait(flow::Group& group, const std::function<void()>& tick = {});
 
   // Reads a box of a reduced level that has lost an extent, into `voxels` of its size. It blocks.
-  Result<> rebuild(std::uint32_t level, const Box& box, Bytes& voxels, const std::stop_token& stop);
+  Result<> rebuild(std::uint32_t frame, std::uint32_t level, const Box& box, Bytes& voxels,
+                   const std::stop_token& stop);
 
  private:
-  Result<> read(std::uint32_t level, const Box& box, bool rebuilds, Bytes& blobs, Bytes& voxels,
-                const std::stop_token& stop);
+  Result<> read(std::uint32_t frame, std::uint32_t level, const Box& box, bool rebuilds, Bytes& blobs,
+                Bytes& voxels, const std::stop_token& stop);
   Result<> fetch(const std::vector<ExtentId>& extents, Bytes& blobs, const std::stop_token& stop);
   Result<> note_outage(Result<> outcome);
 
   ReadWatch watch_;
   std::stop_source outage_;
+  Result<> outlook_;  // The first failure that a look ahead has found.
 };
 
 }  // namespace microtome::client

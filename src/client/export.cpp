@@ -2,6 +2,7 @@
 // A sink that takes only whole planes in order gets a ring of planes in front of it.
 #include "base/catching.h"
 #include "base/floating_point.h"
+#include "base/frame_info.h"
 #include "client/box_reader.h"
 #include "client/plane_ring.h"
 #include "client/sink_write.h"
@@ -32,25 +33,40 @@ Result<> check_box(const Box& box, const Dims& dims) {
 
 class ExportGraph {
  public:
+  // `volume` has only the frames that the options pick.
   ExportGraph(BoxReader& reader, std::shared_ptr<Sink> sink, const Volume& volume,
               const ExportOptions& options)
-      : reader_(reader), sink_(std::move(sink)), options_(options), type_(volume.type), crc_(volume) {}
+      : reader_(reader), sink_(std::move(sink)), options_(options), volume_(volume), type_(volume.type) {}
 
-  // Writes one box for each level. Returns the checksum of the first, which means something if it is the
-  // whole scan.
+  // Writes one box for each level of each frame. Returns the checksum of the first level, which means
+  // something if it is the whole scan.
   Result<std::uint32_t> run(const std::vector<Box>& levels) {
+    const auto frame_at = [&](std::uint32_t nth) {
+      return nth_frame(volume_, nth, sink_->time_runs_fastest());
+    };
     std::vector<BoxReader::Pass*> passes;
-    for (const Box& box : levels) {
-      total_bytes_ += box_bytes(type_, box);
-      passes.push_back(&reader_.plan(options_.level + passes.size(), blocks_of(box)));
-      passes.back()->rebuilds = passes.back()->level > 0;
+    for (std::uint32_t nth = 0; nth < volume_.frames(); ++nth) {
+      const FrameIndex stored = options_.frames.in_scan(frame_at(nth));
+      const std::uint32_t frame = MT_TRY(geometry::select_frame(reader_.shape(), stored)).frame;
+      for (std::uint32_t level = options_.level; const Box& box : levels) {
+        total_bytes_ += box_bytes(type_, box);
+        passes.push_back(&reader_.plan(frame, level++, blocks_of(box)));
+        passes.back()->rebuilds = passes.back()->level > 0;
+      }
     }
-    for (BoxReader::Pass* pass : passes) MT_TRY(write_level(*pass, levels[pass->level - options_.level]));
-    return crc_.value();
+    std::uint32_t whole_crc = 0;
+    for (std::uint32_t nth = 0; nth < volume_.frames(); ++nth) {
+      if (volume_.frames() > 1) MT_TRY(sink_->select_frame(frame_at(nth)));
+      client::VolumeCrc crc(volume_);
+      for (std::size_t i = 0; i < levels.size(); ++i)
+        MT_TRY(write_level(*passes[(nth * levels.size()) + i], levels[i], crc));
+      whole_crc ^= client::crc_in_frame(volume_, volume_.number_of(frame_at(nth)), crc.value());
+    }
+    return whole_crc;
   }
 
  private:
-  Result<> write_level(BoxReader::Pass& pass, const Box& whole) {
+  Result<> write_level(BoxReader::Pass& pass, const Box& whole, client::VolumeCrc& crc) {
     const std::uint32_t level = pass.level - options_.level;
     std::vector<std::unique_ptr<client::PlaneRing>> rings;
     flow::Group group(options_.stop);
@@ -74,7 +90,7 @@ class ExportGraph {
     }
     reader_.start(group, pass, options_.memory_bytes / 3, [&](Box box, Bytes& voxels) {
       for (std::size_t axis = 0; axis < 3; ++axis) box.start[axis] -= whole.start[axis];
-      if (pass.level == 0) crc_.add(voxels.view(), box, box);
+      if (pass.level == 0) crc.add(voxels.view(), box, box);
       return rings.empty() ? write(level, box, voxels) : rings[0]->write(box, voxels.view(), group.stop());
     });
     return reader_.wait(group, [this] {
@@ -120,8 +136,8 @@ class ExportGraph {
   BoxReader& reader_;
   const std::shared_ptr<Sink> sink_;
   const ExportOptions& options_;
+  const Volume& volume_;
   const VoxelType type_;
-  client::VolumeCrc crc_;
   std::uint64_t total_bytes_ = 0;
   std::atomic<std::uint64_t> done_bytes_ = 0;
 };
@@ -138,7 +154,11 @@ Result<ScanInfo> export_into(Client::Parts& parts, const std::string& name,
   const Dims dims = level_volume(record.info, options.level).dims;
   std::vector<Box> levels{options.box.value_or(Box{{}, dims})};
   MT_TRY(check_box(levels[0], dims));
-  const std::shared_ptr<Sink> sink = MT_TRY(make_sink(record.info));
+  ScanInfo picked = record.info;
+  picked.volume = MT_TRY(picked_volume(record.info.volume, options.frames));
+  const bool all_frames = picked.volume.frames() == record.info.volume.frames();
+  if (!all_frames) picked.voxels_crc32 = 0;
+  const std::shared_ptr<Sink> sink = MT_TRY(make_sink(picked));
   if (!sink) return fail(Code::invalid, "make_sink gave no sink");
   if (sink->access() == Access::any_box && std::ranges::min(sink->alignment()) == 0)
     return fail(Code::invalid, "a sink's alignment must be at least 1 on each axis");
@@ -149,8 +169,8 @@ Result<ScanInfo> export_into(Client::Parts& parts, const std::string& name,
   while (whole && levels.size() < std::min(sink->levels(), record.info.levels)) {
     levels.push_back({{}, geometry::grid_of(reader.shape(), levels.size()).dims});
   }
-  const std::uint32_t crc = MT_TRY(ExportGraph(reader, sink, record.info.volume, options).run(levels));
-  if (whole && crc != record.info.voxels_crc32) {
+  const std::uint32_t crc = MT_TRY(ExportGraph(reader, sink, picked.volume, options).run(levels));
+  if (whole && all_frames && crc != record.info.voxels_crc32) {
     return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", name);
   }
   MT_TRY(parts.check_floor(record.info));

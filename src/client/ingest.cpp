@@ -4,6 +4,7 @@
 
 #include "base/catching.h"
 #include "base/floating_point.h"
+#include "base/frame_info.h"
 #include "base/sleep.h"
 #include "base/threads.h"
 #include "catalog/edits.h"
@@ -52,9 +53,10 @@ std::string draft_key(const std::string& fingerprint, const Volume& volume, cons
   // A file that is not refused is stored as with `drop`, which is what 0.6.0 gave it.
   const bool as_dropped = options.stated.attributes && options.metadata == Metadata::refuse_loss;
   const Metadata metadata = as_dropped ? Metadata::drop : options.metadata;
-  const Json facts = Json::array({fingerprint, volume, stored, options.share.count, options.replace,
-                                  options.tags, options.only_replace_version, metadata, options.stated.slope,
-                                  options.stated.intercept, options.stated.labels, options.protect});
+  const Json facts =
+      Json::array({fingerprint, volume, stored_json(stored), options.share.count, options.replace,
+                   options.tags, options.only_replace_version, metadata, options.stated.slope,
+                   options.stated.intercept, options.stated.labels, options.protect});
   // Unlike JSON's text, this keeps the bytes of a path that is not UTF-8.
   std::string bytes;
   Json::to_cbor(facts, bytes);
@@ -78,6 +80,7 @@ Volume tidied(Volume volume) {
 Result<ScanInfo> within_level(Result<ScanInfo> scan, std::uint32_t format_level) {
   if (!scan || format_level >= 2) return scan;
   Volume& volume = scan->volume;
+  if (volume.frames() > 1) return catalog::frames_need_upgrade();
   if (volume.window && !std::exchange(volume.window->curve, {}).empty())
     volume.doubts.emplace_back("the window's curve was left out, since some nodes had not run release 0.8");
   return scan;
@@ -95,7 +98,7 @@ Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source
                                      const IngestOptions& options) {
   // A stored scan may have a name or an affine that only an earlier release accepted.
   MT_TRY(options.copy_of ? check_scan_name(given.name) : check_new_name(given.name));
-  MT_TRY(geometry::check_shape({given.volume.dims, given.volume.type}));
+  MT_TRY(geometry::check_shape(geometry::shape_of(given)));
   MT_TRY(client::check_numbers(given.volume));
   if (const auto& space = given.volume.space; given.volume.affine && !options.copy_of)
     MT_TRY(geometry::check_affine(*given.volume.affine, space == "scanner" ? std::nullopt : space));
@@ -113,8 +116,9 @@ Result<catalog::IngestPlan> plan_for(const ScanInfo& given, const Source& source
     return fail(Code::invalid,
                 "a share needs a fingerprint of its source, which shows that all have the same");
   return catalog::IngestPlan{
-      client::box_bytes(given.volume.type, {{}, given.volume.dims}), options.copy_of.has_value(),
-      fingerprint.empty() ? "" : draft_key(fingerprint, given.volume, options), shares};
+      given.volume.frames() * client::box_bytes(given.volume.type, {{}, given.volume.dims}),
+      options.copy_of.has_value(), fingerprint.empty() ? "" : draft_key(fingerprint, given.volume, options),
+      shares};
 }
 
 // A commit that has been sent may land whatever its sender does next. So a stop races it with an order to
@@ -288,7 +292,7 @@ Result<> client::check_numbers(const Volume& volume) {
   }
   if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
     return fail(Code::invalid, "the spacing must be above 0");
-  return {};
+  return check_frame_info(volume);
 }
 
 Result<ScanInfo> Client::ingest(const std::string& name, Source& source, const IngestOptions& options) {

@@ -74,7 +74,7 @@ class IngestGraph {
               const IngestOptions& options)
       : source_(source),
         volume_(info.volume),
-        shape_(geometry::shape_of(info)),
+        shape_(geometry::shape_of(info).at_frame(read.frame)),
         stages_(levels_of_pass(shape_, read)),
         output_(output),
         options_(options),
@@ -199,9 +199,9 @@ class IngestGraph {
   }
 
   Result<> encode(const geometry::Grid& grid, Block& block) {
-    const bool summarises = grid.first == 0 && output_.on_layer;
+    const bool summarises = grid.first == geometry::grid_of(shape_, 0).first && output_.on_layer;
     catalog::VoxelSummary summary;
-    if (summarises) summary = summarise(volume_, block.voxels.view(), block.box, block.own);
+    if (summarises) summary = summarise(volume_, block.voxels.view(), block.box, block.own, shape_.frame);
     Result<> routed;
     for_each_point(block.cells, [&](const Dims& cell) {
       const ExtentId extent = grid.id(cell);
@@ -228,7 +228,7 @@ class IngestGraph {
     if (layer.extents < std::uint64_t{grid.counts[0]} * grid.counts[1]) return;
     auto whole = open_layers_.extract(number);
     lock.unlock();
-    output_.on_layer(number, std::move(whole.mapped().summary));
+    output_.on_layer((shape_.frame * grid.counts[2]) + number, std::move(whole.mapped().summary));
   }
 
   Source& source_;

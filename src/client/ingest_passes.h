@@ -1,5 +1,6 @@
 // How an ingest's work is divided. A layer is the extents of one level that lie at one depth. A pass reads a
 // run of one level's planes, and makes every layer, of that level and the coarser ones, that needs no others.
+// A pass stays within one frame. The planner numbers a level's layers through all frames, one after another.
 #pragma once
 
 #include "base/ranges.h"
@@ -13,6 +14,7 @@ struct Planes {
   std::uint32_t level = 0;
   std::uint32_t first = 0;
   std::uint32_t end = 0;
+  std::uint32_t frame = 0;
 };
 
 // Reads K/N.
@@ -45,11 +47,11 @@ class PassPlanner {
   [[nodiscard]] Step next_step(const Ranges& missing) const;
 
  private:
-  [[nodiscard]] Planes planes_for(std::uint32_t level, const Ranges::Run& layers) const;
+  [[nodiscard]] std::vector<Planes> passes_for(std::uint32_t level, const Ranges::Run& layers) const;
 
   geometry::Shape shape_;
   std::uint32_t shares_;
-  std::uint32_t layers_;
+  std::uint32_t layers_;     // Of one frame.
   std::uint32_t group_ = 1;  // Shares meet at multiples of so many layers. It is a power of two.
 };
 

@@ -8,10 +8,11 @@ namespace {
 
 class StoredLevel final : public Source {
  public:
-  StoredLevel(ops::Engine& engine, catalog::ScanRecord record, std::uint32_t level, std::stop_token stop)
+  StoredLevel(ops::Engine& engine, catalog::ScanRecord record, std::uint32_t frame, std::uint32_t level,
+              std::stop_token stop)
       : engine_(engine),
         record_(std::move(record)),
-        grid_(geometry::grid_of(record_.shape(), level)),
+        grid_(geometry::grid_of(record_.shape().at_frame(frame), level)),
         volume_{.dims = grid_.dims, .type = record_.info.volume.type},
         stop_(std::move(stop)) {}
 
@@ -54,9 +55,9 @@ class StoredLevel final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> read_back(ops::Engine& engine, catalog::ScanRecord record, std::uint32_t level,
-                                  std::stop_token stop) {
-  return std::make_unique<StoredLevel>(engine, std::move(record), level, std::move(stop));
+std::unique_ptr<Source> read_back(ops::Engine& engine, catalog::ScanRecord record, std::uint32_t frame,
+                                  std::uint32_t level, std::stop_token stop) {
+  return std::make_unique<StoredLevel>(engine, std::move(record), frame, level, std::move(stop));
 }
 
 }  // namespace microtome::client

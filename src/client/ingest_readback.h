@@ -7,7 +7,7 @@
 namespace microtome::client {
 
 // The extents that it is asked for must be sealed in the record's layout. `engine` must outlive it.
-std::unique_ptr<Source> read_back(ops::Engine& engine, catalog::ScanRecord record, std::uint32_t level,
-                                  std::stop_token stop);
+std::unique_ptr<Source> read_back(ops::Engine& engine, catalog::ScanRecord record, std::uint32_t frame,
+                                  std::uint32_t level, std::stop_token stop);
 
 }  // namespace microtome::client

@@ -161,7 +161,7 @@ class Attempt {
       progress.layers.add(layer, layer + 1);
       add_summary(progress.summary, summary);
     }
-    drop_needless_samples(upload_.blank.volume, progress.summary.samples);
+    drop_needless_samples(upload_.blank.volume, progress.summary);
     // A layer has a summary only after its reads have returned, so none is saved without its doubts.
     add_doubts(progress.doubts, upload_.source.doubts_from_reads());
     add_doubts(progress.doubts, doubts_);
@@ -249,12 +249,16 @@ class Attempt {
   }
 
   Result<> take_step(const PassPlanner::Step& step) {
-    const std::unique_ptr<Source> stored =
-        step.level == 0 ? nullptr
-                        : read_back(*upload_.parts.engine, uploader_.record(), step.level - 1, options_.stop);
+    const catalog::ScanRecord sealed = uploader_.record();
     MT_TRY(uploader_.open(options_.stop));
     for (const Planes& pass : step.passes) {
       ++passes_;
+      std::unique_ptr<Source> stored;
+      if (step.level > 0) {
+        stored = read_back(*upload_.parts.engine, sealed, pass.frame, pass.level, options_.stop);
+      } else if (shape_.frames() > 1) {
+        MT_TRY(upload_.source.select_frame(upload_.blank.volume.frame_at(pass.frame)));
+      }
       PassOutput output{std::bind_front(&Uploader::send, &uploader_), uploader_.sent()};
       if (!stored) {
         output.on_layer = [this](std::uint32_t layer, catalog::VoxelSummary summary) {
@@ -282,7 +286,7 @@ class Attempt {
 
   Result<ScanInfo> describe() {
     const catalog::DraftProgress whole = progress();
-    MT_CHECK(whole.layers == Ranges(0, geometry::grid_of(shape_, 0).counts[2]));
+    MT_CHECK(whole.layers == Ranges(0, shape_.frames() * geometry::grid_of(shape_, 0).counts[2]));
     ScanInfo info = with_summary(upload_.blank, whole.summary);
     if (options_.copy_of && !same_voxels(*options_.copy_of, info)) {
       upload_.spoiled = true;
@@ -322,7 +326,8 @@ Result<std::optional<ScanInfo>> Upload::run(catalog::PendingIngest& ingest) {
   MT_TRY(patiently(options.stop, [&] { return draft.load(*directory); }));
   if (draft.in_catalog() && options.on_draft) options.on_draft(draft.info());
 
-  const bool small = box_bytes(blank.volume.type, {{}, blank.volume.dims}) <= kSmallScanBytes;
+  const bool small =
+      blank.volume.frames() * box_bytes(blank.volume.type, {{}, blank.volume.dims}) <= kSmallScanBytes;
   const Time patience_ends = Clock::now() + catalog::kIngestPatience;
   for (int setbacks = 1;; ++setbacks) {
     const catalog::Roster roster = MT_TRY(parts.host->opener().recent_roster(*directory, ingest.layout));

@@ -20,8 +20,8 @@ ReadWatch::ReadWatch(ReadHost host, ops::Version version, Time asked_at)
       deadline_{asked_at},
       version_(std::move(version)) {}
 
-ReadWatch::Pass& ReadWatch::plan(std::uint32_t level, const Blocks& blocks) {
-  return passes_.emplace_back(level, blocks, std::vector<std::atomic<bool>>(blocks.size()));
+ReadWatch::Pass& ReadWatch::plan(std::uint32_t frame, std::uint32_t level, const Blocks& blocks) {
+  return passes_.emplace_back(frame, level, blocks, std::vector<std::atomic<bool>>(blocks.size()));
 }
 
 Result<> ReadWatch::look_ahead() {
@@ -82,7 +82,8 @@ std::vector<ExtentId> ReadWatch::next_to_survey(const ops::Version& used) {
   for (Pass& pass : passes_) {
     for (; pass.surveyed < pass.blocks.size() && extents.size() < enough; ++pass.surveyed) {
       if (!pass.fetched[pass.surveyed])
-        std::ranges::copy(extents_of(pass.level, pass.blocks[pass.surveyed]), std::back_inserter(extents));
+        std::ranges::copy(extents_of(pass.frame, pass.level, pass.blocks[pass.surveyed]),
+                          std::back_inserter(extents));
     }
   }
   std::ranges::sort(extents);
@@ -95,7 +96,7 @@ std::vector<ExtentId> ReadWatch::sources_of(ExtentId extent) const {
     if (!pass.rebuilds) continue;
     Box wanted = pass.blocks.whole();
     for (std::uint32_t level = pass.level; level > 0; wanted = source_of(level--, wanted)) {
-      const geometry::Grid grid = geometry::grid_of(shape_, level);
+      const geometry::Grid grid = geometry::grid_of(shape_.at_frame(pass.frame), level);
       if (!grid.holds(extent)) continue;
       const Dims cell = grid.cell(extent);
       Box part;
@@ -107,7 +108,7 @@ std::vector<ExtentId> ReadWatch::sources_of(ExtentId extent) const {
         part.start[axis] = std::max(start, wanted.start[axis]);
         part.size[axis] = end - std::min(end, part.start[axis]);
       }
-      if (part.voxels() > 0) return extents_of(level - 1, source_of(level, part));
+      if (part.voxels() > 0) return extents_of(pass.frame, level - 1, source_of(level, part));
     }
   }
   return {};
@@ -118,8 +119,8 @@ ops::Version ReadWatch::version() {
   return version_;
 }
 
-std::vector<ExtentId> ReadWatch::extents_of(std::uint32_t level, const Box& box) const {
-  const geometry::Grid grid = geometry::grid_of(shape_, level);
+std::vector<ExtentId> ReadWatch::extents_of(std::uint32_t frame, std::uint32_t level, const Box& box) const {
+  const geometry::Grid grid = geometry::grid_of(shape_.at_frame(frame), level);
   Box cells;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     const auto cell = [&](std::uint32_t voxel) {
@@ -182,7 +183,8 @@ std::optional<Holders> ReadWatch::find_pair(const ops::Version& used,
   for (const Pass& pass : passes_) {
     for (std::size_t number = 0; number < pass.blocks.size(); ++number) {
       if (pass.fetched[number]) continue;
-      if (auto pair = find_pair(used, nodes, pass.level, pass.blocks[number], pass.rebuilds)) return pair;
+      if (auto pair = find_pair(used, nodes, pass.frame, pass.level, pass.blocks[number], pass.rebuilds))
+        return pair;
     }
   }
   return std::nullopt;
@@ -190,18 +192,20 @@ std::optional<Holders> ReadWatch::find_pair(const ops::Version& used,
 
 // An extent that can be made again counts only if one that it is made from does.
 std::optional<Holders> ReadWatch::find_pair(const ops::Version& used, const std::vector<NodeId>& nodes,
-                                            std::uint32_t level, const Box& box, bool rebuilds) const {
+                                            std::uint32_t frame, std::uint32_t level, const Box& box,
+                                            bool rebuilds) const {
   constexpr std::uint32_t kStep = geometry::kExtentStep;
   if (!rebuilds || level == 0) {
-    for (const ExtentId extent : extents_of(level, box)) {
+    for (const ExtentId extent : extents_of(frame, level, box)) {
       if (const Holders holders = used->placement->holders(extent); among(holders, nodes)) return holders;
     }
     return std::nullopt;
   }
   const Blocks parts(box, {}, {kStep, kStep, kStep}, 0);
   for (std::size_t number = 0; number < parts.size(); ++number) {
-    if (!find_pair(used, nodes, level, parts[number], false)) continue;
-    if (auto pair = find_pair(used, nodes, level - 1, source_of(level, parts[number]), true)) return pair;
+    if (!find_pair(used, nodes, frame, level, parts[number], false)) continue;
+    if (auto pair = find_pair(used, nodes, frame, level - 1, source_of(level, parts[number]), true))
+      return pair;
   }
   return std::nullopt;
 }

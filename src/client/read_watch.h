@@ -14,8 +14,9 @@ namespace microtome::client {
 
 class ReadWatch {
  public:
-  // The blocks of one level that are to be read.
+  // The blocks of one level of one frame that are to be read.
   struct Pass {
+    std::uint32_t frame = 0;
     std::uint32_t level = 0;
     Blocks blocks;
     std::vector<std::atomic<bool>> fetched;
@@ -29,7 +30,7 @@ class ReadWatch {
   // One thread calls these two.
 
   // The pass lives as long as the watch.
-  Pass& plan(std::uint32_t level, const Blocks& blocks);
+  Pass& plan(std::uint32_t frame, std::uint32_t level, const Blocks& blocks);
   // Fails as `unavailable` once any block that is planned has an extent that no node gives, however long
   // it would have been until that block's turn. Call it several times a second.
   Result<> look_ahead();
@@ -39,7 +40,8 @@ class ReadWatch {
   [[nodiscard]] const geometry::Shape& shape() const { return shape_; }
   [[nodiscard]] const flow::Deadline& deadline() const { return deadline_; }
   [[nodiscard]] ops::Version version();
-  [[nodiscard]] std::vector<ExtentId> extents_of(std::uint32_t level, const Box& box) const;
+  [[nodiscard]] std::vector<ExtentId> extents_of(std::uint32_t frame, std::uint32_t level,
+                                                 const Box& box) const;
   // Runs a job to its end, with the read's deadline.
   template <class Job, class... Arguments>
   Result<> await(const std::stop_token& stop, Arguments&&... arguments) const {
@@ -72,7 +74,8 @@ class ReadWatch {
   [[nodiscard]] std::optional<Holders> find_pair(const ops::Version& used,
                                                  const std::vector<NodeId>& nodes) const;
   [[nodiscard]] std::optional<Holders> find_pair(const ops::Version& used, const std::vector<NodeId>& nodes,
-                                                 std::uint32_t level, const Box& box, bool rebuilds) const;
+                                                 std::uint32_t frame, std::uint32_t level, const Box& box,
+                                                 bool rebuilds) const;
 
   const ReadHost host_;
   const geometry::Shape shape_;

@@ -31,11 +31,19 @@ struct Inputs {
   ops::Version labels;  // May be null.
 };
 
+// Labels with one time point apply to every time point, and likewise for channels.
+FrameIndex frame_in(const Volume& volume, FrameIndex wanted) {
+  return {volume.time_points > 1 ? wanted.time : 0, volume.channels > 1 ? wanted.channel : 0};
+}
+
 // A scan that is measured, or its labels.
 struct Watched {
-  Watched(const StatisticsHost& host, ops::Version version, std::uint32_t level, const Blocks& blocks,
-          Time asked_at)
-      : watch(host.reads, std::move(version), asked_at), last_pass(watch.plan(level, blocks)) {}
+  Watched(const StatisticsHost& host, const ops::Version& version, const StatisticsOptions& options,
+          const Blocks& blocks, Time asked_at)
+      : watch(host.reads, version, asked_at),
+        last_pass(watch.plan(
+            version->record.info.volume.number_of(frame_in(version->record.info.volume, options.frame)),
+            options.level, blocks)) {}
 
   ReadWatch watch;
   ReadWatch::Pass& last_pass;  // A block is wanted until this has read it.
@@ -232,14 +240,20 @@ class Measurement {
 
   // It is enough that one of the two scans has moved.
   Result<> recover(const Inputs& used, const Box& block, const Error& unavailable) {
-    const std::vector<ExtentId> extents = scans_[0].watch.extents_of(options_.level, block);
-    Result<> moved = scans_[0].watch.recover(used.scan, extents, unavailable);
+    const auto recover_one = [&](Watched& scan, const ops::Version& version) {
+      return scan.watch.recover(version, scan.watch.extents_of(scan.last_pass.frame, options_.level, block),
+                                unavailable);
+    };
+    Result<> moved = recover_one(scans_[0], used.scan);
     if (moved || !client::ReadWatch::may_recover(moved.error()) || !used.labels) return moved;
-    return scans_[1].watch.recover(used.labels, extents, unavailable);
+    return recover_one(scans_[1], used.labels);
   }
 
   [[nodiscard]] Result<Crop> crop_of(const ops::Version& version, const Box& block) const {
-    return Crop::make(geometry::shape_of(version->record.info), {options_.level, block.start, block.size});
+    const ScanInfo& scan = version->record.info;
+    return Crop::make(
+        geometry::shape_of(scan),
+        {options_.level, block.start, block.size, {1, 1, 1}, frame_in(scan.volume, options_.frame)});
   }
 
   Result<> read_block(const Inputs& inputs, const Box& block, Regions& regions) {
@@ -248,15 +262,17 @@ class Measurement {
     std::vector<ExtentId> uniform = crop.plan();
     if (inputs.labels) {
       const Crop label_crop = MT_TRY(crop_of(inputs.labels, block));
+      const ExtentId shift = label_crop.first_extent() - crop.first_extent();  // It may wrap round.
       std::vector<ExtentId> all = std::exchange(uniform, {});
+      for (ExtentId& extent : all) extent += shift;
       if (all != label_crop.plan())
         return fail(Code::invalid, "the two scans' levels are not on the same grid");
       std::vector<ExtentId> mixed;
       const auto classify = [&](ExtentId extent, ByteView code) -> Result<> {
         ops::ValueSums sums;
         MT_TRY(sums.add_encoded(code, 0));
-        (sums.min == sums.max ? uniform : mixed).push_back(extent);
-        label_of[extent] = std::llround(sums.min);
+        (sums.min == sums.max ? uniform : mixed).push_back(extent - shift);
+        label_of[extent - shift] = std::llround(sums.min);
         return {};
       };
       MT_TRY(await<ops::SummaryJob>(label_crop, ops::Binning{}, inputs.labels, std::move(all), classify));
@@ -283,10 +299,13 @@ class Measurement {
     while (!extents.empty()) {
       const auto batch = extents.first(std::min(extents.size(), kFetchedTogether));
       extents = extents.subspan(batch.size());
-      const Blobs label_blobs = MT_TRY(fetch(inputs.labels, batch));
+      const ExtentId shift = label_crop.first_extent() - crop.first_extent();
+      std::vector<ExtentId> of_labels(batch.begin(), batch.end());
+      for (ExtentId& extent : of_labels) extent += shift;
+      const Blobs label_blobs = MT_TRY(fetch(inputs.labels, of_labels));
       const Blobs blobs = MT_TRY(fetch(inputs.scan, batch));
       for (const ExtentId extent : batch) {
-        MT_TRY(label_crop.cut_blob(extent, label_blobs.at(extent).view(), labels));
+        MT_TRY(label_crop.cut_blob(extent + shift, label_blobs.at(extent + shift).view(), labels));
         MT_TRY(crop.cut_blob(extent, blobs.at(extent).view(), voxels));
         Result<> sorted;
         ops::visit_whole_numbers(label_crop.type(), labels.view(), [&](auto ids) {
@@ -366,16 +385,23 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
     return fail(Code::invalid, "{} has levels 0 to {}", dump(name), scan.levels - 1);
   const Volume& volume = scan.volume;
   const Box box = options.box.value_or(Box{{}, level_volume(scan, options.level).dims});
-  (void)MT_TRY(Crop::make(geometry::shape_of(scan), {options.level, box.start, box.size}));
+  (void)MT_TRY(
+      Crop::make(geometry::shape_of(scan), {options.level, box.start, box.size, {1, 1, 1}, options.frame}));
 
   Statistics result;
   result.name = name;
   result.version = scan.version;
+  result.frame = options.frame;
   if (options.labels) {
     result.labels_name = *options.labels;
     MT_TRY(check_scan_name(result.labels_name));
     inputs.labels = result.labels_name == name ? inputs.scan : MT_TRY(host.open(result.labels_name));
     MT_TRY(check_labels(scan, inputs.labels->record.info, options.level));
+    const Volume& ids = inputs.labels->record.info.volume;
+    if ((ids.time_points > 1 && ids.time_points != volume.time_points) ||
+        (ids.channels > 1 && ids.channels != volume.channels))
+      return fail(Code::invalid,
+                  "the labels must have one time point or as many as the scan, and likewise channels");
     result.labels_version = inputs.labels->record.info.version;
     result.doubt = pairing_doubt(scan, inputs.labels->record.info);
     if (!result.doubt) result.doubt = origin_doubt(volume, inputs.labels->record.info.volume);
@@ -383,7 +409,7 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
   const Blocks blocks(box, {}, {kExtentStep, kExtentStep, kExtentStep}, kBlockVoxels);
   std::deque<Watched> scans;
   for (const ops::Version& version : {inputs.scan, inputs.labels}) {
-    if (version) scans.emplace_back(host, version, options.level, blocks, asked_at);
+    if (version) scans.emplace_back(host, version, options, blocks, asked_at);
   }
   binning.slope = volume.slope;
   binning.intercept = volume.intercept;
@@ -417,6 +443,8 @@ Json statistics_json(const Statistics& statistics) {
   Json out = client::region_json(statistics);
   out["name"] = statistics.name;
   out["version"] = statistics.version;
+  out["time"] = statistics.frame.time;
+  out["channel"] = statistics.frame.channel;
   if (statistics.range) out["range"] = *statistics.range;
   if (statistics.labels_name.empty()) return out;
   out["labels_name"] = statistics.labels_name;

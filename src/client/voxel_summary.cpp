@@ -12,6 +12,7 @@
 #include <limits>
 
 #include "base/checksum.h"
+#include "base/frame_info.h"
 #include "base/types.h"
 #include "base/vectorise.h"
 
@@ -19,9 +20,8 @@ namespace microtome::client {
 namespace {
 
 constexpr std::uint32_t kSamplesPerAxis = 64;
-constexpr std::size_t kSamplesPerOutlier = 200;  // At each end.
-constexpr std::size_t kKeptAtEachEnd =
-    (kSamplesPerAxis * kSamplesPerAxis * kSamplesPerAxis / kSamplesPerOutlier) + 1;
+constexpr std::size_t kSamplesPerOutlier = 200;                                              // At each end.
+constexpr std::uint32_t kMostSamples = kSamplesPerAxis * kSamplesPerAxis * kSamplesPerAxis;  // In all frames.
 constexpr double kGreys = 255;
 constexpr double kUsualLabelSpread = 16;  // A usual label is at most this many times the lower quartile.
 
@@ -94,6 +94,40 @@ double greatest_usual_label(std::vector<double> samples, double greatest) {
   return *std::prev(std::ranges::upper_bound(samples, kUsualLabelSpread * quartile));
 }
 
+std::uint32_t samples_per_axis(const Volume& volume) {
+  std::uint32_t count = kSamplesPerAxis;
+  while (count * count * count > kMostSamples / volume.frames()) --count;
+  return count;
+}
+
+void add_samples(catalog::WindowSamples& sum, const catalog::WindowSamples& more) {
+  sum.least = std::min(sum.least, more.least);
+  sum.greatest = std::max(sum.greatest, more.greatest);
+  sum.count += more.count;
+  sum.values.insert(sum.values.end(), more.values.begin(), more.values.end());
+}
+
+void thin_out(const Volume& volume, catalog::WindowSamples& samples) {
+  const auto at_each_end =
+      static_cast<std::ptrdiff_t>((kMostSamples / volume.channels / kSamplesPerOutlier) + 1);
+  std::vector<double>& values = samples.values;
+  if (volume.labels) {
+    std::erase_if(values, [](double id) { return id <= 0; });
+    std::ranges::sort(values);
+    values.erase(std::ranges::unique(values).begin(), values.end());
+  }
+  if (std::ssize(values) <= 2 * at_each_end) return;
+  if (volume.labels) {  // Those with the lowest hashes are a fair sample, and the same in any order.
+    std::ranges::nth_element(values, values.begin() + (2 * at_each_end), {},
+                             [](double id) { return mix64(std::bit_cast<std::uint64_t>(id)); });
+  } else {
+    const auto brightest = values.begin() + at_each_end;
+    std::partial_sort(values.begin(), brightest, values.end());
+    std::partial_sort(brightest, brightest + at_each_end, values.end(), std::greater());
+  }
+  values.resize(2 * at_each_end);
+}
+
 }  // namespace
 
 // A CRC is linear: the whole is the xor of each stretch's own, moved past the bytes that follow it.
@@ -121,30 +155,38 @@ void VolumeCrc::add(ByteView voxels, const Box& box, const Box& part) {
 
 bool same_voxels(const ScanInfo& a, const ScanInfo& b) {
   if (!a.voxels_hash.empty() && !b.voxels_hash.empty() && a.voxels_hash != b.voxels_hash) return false;
+  if (a.volume.time_points != b.volume.time_points || a.volume.channels != b.volume.channels) return false;
   return a.voxels_crc32 == b.voxels_crc32 && a.volume.dims == b.volume.dims && a.volume.type == b.volume.type;
 }
 
-catalog::VoxelSummary summarise(const Volume& volume, ByteView voxels, const Box& box, const Box& part) {
+catalog::VoxelSummary summarise(const Volume& volume, ByteView voxels, const Box& box, const Box& part,
+                                std::uint32_t frame) {
   VolumeCrc crc(volume);
   crc.add(voxels, box, part);
-  catalog::VoxelSummary summary{box_bytes(volume.type, part), crc.value()};
-  if (volume.window || volume.type == VoxelType::rgb8) return summary;
+  catalog::VoxelSummary summary{box_bytes(volume.type, part), crc_in_frame(volume, frame, crc.value())};
+  const auto [time, channel] = volume.frame_at(frame);
+  if (channel_window(volume, channel) || volume.type == VoxelType::rgb8) return summary;
 
-  catalog::WindowSamples& samples = summary.samples;
+  catalog::WindowSamples& samples = summary.of_channel(channel);
   // The voxels that neighbouring boxes share cannot change the range, so the box is taken in one piece.
   const ValueRange range = finite_range(volume.type, voxels.first(box_bytes(volume.type, box)));
   samples.least = std::min(samples.least, range.least);
   samples.greatest = std::max(samples.greatest, range.greatest);
   Dims stride{};
+  Dims back{};  // Each later time point's lattice is moved back, since many frames have few samples each.
   Box lattice;
+  const std::uint32_t per_axis = samples_per_axis(volume);
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    stride[axis] = ((volume.dims[axis] - 1) / kSamplesPerAxis) + 1;
-    lattice.start[axis] = (part.start[axis] + stride[axis] - 1) / stride[axis];
-    lattice.size[axis] = ((end_of(part, axis) + stride[axis] - 1) / stride[axis]) - lattice.start[axis];
+    stride[axis] = ((volume.dims[axis] - 1) / per_axis) + 1;
+    back[axis] = time == 0 ? 0 : mix64((std::uint64_t{time} * 3) + axis) % stride[axis];
+    const std::uint32_t round_up = back[axis] + stride[axis] - 1;
+    lattice.start[axis] = (part.start[axis] + round_up) / stride[axis];
+    lattice.size[axis] = ((end_of(part, axis) + round_up) / stride[axis]) - lattice.start[axis];
   }
   samples.values.reserve(lattice.voxels());
   for_each_point(lattice, [&](const Dims& at) {
-    const std::size_t index = index_in(box, {at[0] * stride[0], at[1] * stride[1], at[2] * stride[2]});
+    const auto place = [&](std::size_t axis) { return (at[axis] * stride[axis]) - back[axis]; };
+    const std::size_t index = index_in(box, {place(0), place(1), place(2)});
     if (const double value = value_at(volume.type, voxels, index); std::isfinite(value))
       samples.values.push_back(value);
   });
@@ -159,40 +201,29 @@ void add_extent(catalog::VoxelSummary& summary, std::uint64_t extent, ByteView v
   summary.hash[1] += hash.low64;
 }
 
+std::uint32_t crc_in_frame(const Volume& volume, std::uint32_t frame, std::uint32_t crc) {
+  const std::uint64_t later_bytes = (volume.frames() - 1 - frame) * box_bytes(volume.type, {{}, volume.dims});
+  return ::crc32_combine(crc, 0, static_cast<z_off_t>(later_bytes));
+}
+
 void add_summary(catalog::VoxelSummary& sum, const catalog::VoxelSummary& more) {
   sum.bytes += more.bytes;
   sum.crc ^= more.crc;
   sum.hash = {sum.hash[0] + more.hash[0], sum.hash[1] + more.hash[1]};
-  catalog::WindowSamples& samples = sum.samples;
-  samples.least = std::min(samples.least, more.samples.least);
-  samples.greatest = std::max(samples.greatest, more.samples.greatest);
-  samples.count += more.samples.count;
-  samples.values.insert(samples.values.end(), more.samples.values.begin(), more.samples.values.end());
+  add_samples(sum.samples, more.samples);
+  for (std::uint32_t i = 0; i < more.later_channels.size(); ++i)
+    add_samples(sum.of_channel(i + 1), more.later_channels[i]);
 }
 
-void drop_needless_samples(const Volume& volume, catalog::WindowSamples& samples) {
-  std::vector<double>& values = samples.values;
-  if (volume.labels) {
-    std::erase_if(values, [](double id) { return id <= 0; });
-    std::ranges::sort(values);
-    values.erase(std::ranges::unique(values).begin(), values.end());
-  }
-  if (values.size() <= 2 * kKeptAtEachEnd) return;
-  if (volume.labels) {  // Those with the lowest hashes are a fair sample, and the same in any order.
-    std::ranges::nth_element(values, values.begin() + (2 * kKeptAtEachEnd), {},
-                             [](double id) { return mix64(std::bit_cast<std::uint64_t>(id)); });
-  } else {
-    const auto brightest = values.begin() + kKeptAtEachEnd;
-    std::partial_sort(values.begin(), brightest, values.end());
-    std::partial_sort(brightest, brightest + kKeptAtEachEnd, values.end(), std::greater());
-  }
-  values.resize(2 * kKeptAtEachEnd);
+void drop_needless_samples(const Volume& volume, catalog::VoxelSummary& summary) {
+  for (std::uint32_t channel = 0; channel < volume.channels; ++channel)
+    thin_out(volume, summary.of_channel(channel));
 }
 
 DisplayWindow window_of(const Volume& volume, catalog::WindowSamples samples) {
   if (volume.type == VoxelType::rgb8) return {127.5, 255};
   if (samples.least > samples.greatest) return {};
-  drop_needless_samples(volume, samples);
+  thin_out(volume, samples);
   std::vector<double>& values = samples.values;
   ValueRange shown{samples.least, samples.greatest};
   if (volume.labels) {
@@ -207,10 +238,17 @@ DisplayWindow window_of(const Volume& volume, catalog::WindowSamples samples) {
   return {(low + high) / 2, low == high ? 1 : std::abs(high - low)};
 }
 
-ScanInfo with_summary(ScanInfo info, const catalog::VoxelSummary& whole) {
+ScanInfo with_summary(ScanInfo info, catalog::VoxelSummary whole) {
   info.voxels_crc32 = whole.crc;
   info.voxels_hash = fmt::format("{:016x}{:016x}", whole.hash[0], whole.hash[1]);
-  if (!info.volume.window) info.volume.window = window_of(info.volume, whole.samples);
+  Volume& volume = info.volume;
+  volume.channel_info.resize(volume.channels);
+  for (std::uint32_t channel = 0; channel < volume.channels; ++channel) {
+    const std::optional<DisplayWindow> stated = channel_window(volume, channel);
+    volume.channel_info[channel].window = stated ? *stated : window_of(volume, whole.of_channel(channel));
+  }
+  volume.window = volume.channel_info[0].window;
+  if (volume.channels == 1) volume.channel_info.clear();
   return info;
 }
 

@@ -27,17 +27,21 @@ class VolumeCrc {
 };
 
 // All but the hash, of the `part` of the dense `voxels` of `box`.
-catalog::VoxelSummary summarise(const Volume& volume, ByteView voxels, const Box& box, const Box& part);
+catalog::VoxelSummary summarise(const Volume& volume, ByteView voxels, const Box& box, const Box& part,
+                                std::uint32_t frame = 0);
 
 // The hash is the sum of the 128-bit XXH3 of each full-resolution extent's dense voxels, seeded with the
 // extent's number. Unlike a CRC it is not linear in the voxels, so no regular pattern of changes cancels out.
 void add_extent(catalog::VoxelSummary& summary, std::uint64_t extent, ByteView voxels);
 
+// What the CRC of one frame, or of a part of it, adds by xor to the CRC of all frames.
+std::uint32_t crc_in_frame(const Volume& volume, std::uint32_t frame, std::uint32_t crc);
+
 // The two must have no voxel in common.
 void add_summary(catalog::VoxelSummary& sum, const catalog::VoxelSummary& more);
 
 // Keeps a few thousand samples. The window is the same whenever, and however often, this is done.
-void drop_needless_samples(const Volume& volume, catalog::WindowSamples& samples);
+void drop_needless_samples(const Volume& volume, catalog::VoxelSummary& summary);
 
 // A display window that leaves out the darkest and the brightest 0.5% of a lattice of samples. If that
 // leaves one value, or the lattice is nearly all NaN, it spans every finite voxel. Of labels it spans all but
@@ -45,6 +49,6 @@ void drop_needless_samples(const Volume& volume, catalog::WindowSamples& samples
 DisplayWindow window_of(const Volume& volume, catalog::WindowSamples samples);
 
 // `info` with the checksums of all its voxels, and with a display window if it had none.
-ScanInfo with_summary(ScanInfo info, const catalog::VoxelSummary& whole);
+ScanInfo with_summary(ScanInfo info, catalog::VoxelSummary whole);
 
 }  // namespace microtome::client

@@ -2,6 +2,9 @@
 
 #include <atomic>
 
+#include "base/spill_file.h"
+#include "formats/frames.h"
+
 namespace microtome::formats {
 namespace {
 
@@ -62,8 +65,10 @@ struct Cursor {
   StreamOpener open;
   std::unique_ptr<ByteStream> stream;
   std::uint64_t position = 0;
+  std::optional<SpillFile> spilled{};  // If set, it is read in the stream's place.
 
   Result<> read_at(std::uint64_t offset, std::span<std::byte> out) {
+    if (spilled) return spilled->read(offset, out);
     if (offset < position) {
       stream = MT_TRY(open());
       position = 0;
@@ -71,7 +76,41 @@ struct Cursor {
     MT_TRY(stream->skip(offset - std::exchange(position, offset + out.size())));
     return stream->read(out);
   }
+
+  Result<SpillFile> spill(std::uint64_t bytes) {
+    SpillFile file =
+        MT_TRY(SpillFile::make(bytes, "compressed time points or channels that are interleaved"));
+    Bytes block;
+    for (std::uint64_t at = 0; at < bytes; at += block.size()) {
+      block.resize(std::min<std::uint64_t>(kGatherBytes, bytes - at));
+      MT_TRY(read_at(at, block.span()));
+      MT_TRY(file.write(at, block.view()));
+    }
+    return file;
+  }
+
+  Result<> finish(const DenseLayout& layout) {
+    position += MT_TRY(stream->finish());
+    return check_length(stream->path(), layout, position);
+  }
 };
+
+std::uint64_t end_of_frame(const DenseLayout& layout, const Dims& dims, std::size_t width) {
+  const std::uint64_t last = Box{{}, dims}.voxels() - 1;
+  std::uint64_t end = layout.offset_bytes + (last * layout.voxel_stride_bytes) + width;
+  for (const auto& [after_voxels, bytes] : layout.gaps) end += last / after_voxels * bytes;
+  return end;
+}
+
+// If they do not, a stream would be decoded again for each of them.
+bool frames_lie_in_turn(const DenseLayout& layout, const Volume& volume, std::size_t width) {
+  for (std::uint32_t number = 1; number < volume.frames(); ++number) {
+    if (layout.moved_to(volume.frame_at(number)).offset_bytes <
+        end_of_frame(layout.moved_to(volume.frame_at(number - 1)), volume.dims, width))
+      return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -99,9 +138,10 @@ Result<DenseLayout> choose_layout(const Opening& opening, DenseAxes axes, Volume
                     "the axis that --depth names is stored within its planes: save it as the last axis");
   }
   volume.dims = MT_TRY(check_dims(opening.path, x.size, y.size, z.size));
-  const Choice choice = MT_TRY(choose(opening, axes.time.size, axes.channel.size, volume));
-  DenseLayout layout{(choice.time * axes.time.stride_bytes) + (choice.channel * axes.channel.stride_bytes),
-                     x.stride_bytes};
+  const FrameIndex choice = MT_TRY(choose(opening, axes.time.size, axes.channel.size, volume));
+  DenseLayout layout{.voxel_stride_bytes = x.stride_bytes,
+                     .time_stride_bytes = axes.time.stride_bytes,
+                     .channel_stride_bytes = axes.channel.stride_bytes};
   std::uint64_t voxels = 1;
   for (std::size_t i = 1; i < 3; ++i) {
     const DenseAxis& inner = axes.space[i - 1];
@@ -110,7 +150,7 @@ Result<DenseLayout> choose_layout(const Opening& opening, DenseAxes axes, Volume
     if (outer.size == 1) outer.stride_bytes = inner.stride_bytes * inner.size;
     layout.gaps[i - 1] = {voxels, outer.stride_bytes - (inner.stride_bytes * inner.size)};
   }
-  return layout;
+  return layout.moved_to(choice);
 }
 
 void drop_alpha(const Path& path, Reader& reader) {
@@ -143,10 +183,13 @@ Result<> read_from_file(Reader& reader, const Path& path, const DenseLayout& lay
   MT_TRY(file->expect(0, file_bytes));
   MT_TRY(check_length(path, layout, file->size()));
   reader.access = Access::any_box;
-  reader.read = [file, layout, dims = reader.volume.dims, width = sample_bytes(reader.sample)](
-                    const Box& box, std::span<std::byte> voxels) {
-    return read_box(*file, layout, width, dims, box, voxels);
-  };
+  read_frame_by_frame(reader,
+                      [file, layout, dims = reader.volume.dims,
+                       width = sample_bytes(reader.sample)](FrameIndex frame) -> ReadBox {
+                        return [=](const Box& box, std::span<std::byte> voxels) {
+                          return read_box(*file, layout.moved_to(frame), width, dims, box, voxels);
+                        };
+                      });
   return {};
 }
 
@@ -173,16 +216,24 @@ Result<> read_from_stream(Reader& reader, StreamOpener open, const DenseLayout& 
   const auto cursor = std::make_shared<Cursor>(std::move(open));
   cursor->stream = MT_TRY(cursor->open());
   reader.access = Access::planes_in_order;
-  reader.read = [cursor, layout, dims = reader.volume.dims, width = sample_bytes(reader.sample)](
-                    const Box& box, std::span<std::byte> voxels) -> Result<> {
-    const std::uint64_t first = std::uint64_t{box.start[2]} * dims[0] * dims[1];
-    MT_TRY(read_run(layout, width, first, voxels, [&](std::uint64_t offset, std::span<std::byte> out) {
-      return cursor->read_at(offset, out);
-    }));
-    if (box.start[2] + box.size[2] < dims[2]) return {};
-    cursor->position += MT_TRY(cursor->stream->finish());
-    return check_length(cursor->stream->path(), layout, cursor->position);
-  };
+  const Volume& volume = reader.volume;
+  const std::size_t width = sample_bytes(reader.sample);
+  const FrameIndex last = volume.frame_at(volume.frames() - 1);
+  const bool in_turn = frames_lie_in_turn(layout, volume, width);
+  read_frame_by_frame(reader, [=, dims = volume.dims](FrameIndex frame) -> Result<ReadBox> {
+    if (!in_turn && !cursor->spilled) {
+      SpillFile spilled = MT_TRY(cursor->spill(end_of_frame(layout.moved_to(last), dims, width)));
+      MT_TRY(cursor->finish(layout));
+      cursor->spilled = std::move(spilled);
+    }
+    return [=](const Box& box, std::span<std::byte> voxels) -> Result<> {
+      const std::uint64_t first = std::uint64_t{box.start[2]} * dims[0] * dims[1];
+      MT_TRY(
+          read_run(layout.moved_to(frame), width, first, voxels, std::bind_front(&Cursor::read_at, cursor)));
+      const bool ends = in_turn && frame == last && box.start[2] + box.size[2] == dims[2];
+      return ends ? cursor->finish(layout) : Result<>();
+    };
+  });
   return {};
 }
 

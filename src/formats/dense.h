@@ -18,6 +18,15 @@ struct DenseLayout {
     std::uint64_t bytes = 0;
   };
   std::array<Gap, 2> gaps;
+  std::uint64_t time_stride_bytes = 0;
+  std::uint64_t channel_stride_bytes = 0;
+
+  // The layout of a frame that is so much later than this one.
+  [[nodiscard]] DenseLayout moved_to(FrameIndex frame) const {
+    DenseLayout moved = *this;
+    moved.offset_bytes += (frame.time * time_stride_bytes) + (frame.channel * channel_stride_bytes);
+    return moved;
+  }
 };
 
 struct DenseAxis {
@@ -39,7 +48,8 @@ void drop_alpha(const Path& path, Reader& reader);
 
 using StreamOpener = std::function<Result<std::unique_ptr<ByteStream>>()>;
 
-// These set `access` and `read`, given the reader's dims and sample. Both check the file's length at once.
+// These set `access`, `read` and `select`, given the reader's volume and sample. Both check the file's length
+// at once.
 Result<> read_from_file(Reader& reader, const Path& path, const DenseLayout& layout,
                         std::uint64_t file_bytes);
 Result<> read_from_stream(Reader& reader, StreamOpener open, const DenseLayout& layout);

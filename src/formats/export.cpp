@@ -29,9 +29,15 @@ class PlainSink final : public Sink {
     MT_CHECK(level == 0 && within(box, dims_) && voxels.size() == box.voxels() * width);
     const std::scoped_lock lock(mutex_);
     return for_each_run(dims_, box, [&](std::uint64_t first, std::uint64_t at, std::uint64_t count) {
-      return draft_.write_at(file_.header().size() + first * width,
+      return draft_.write_at(file_.header().size() + (frame_start_ + first) * width,
                              voxels.subspan(at * width, count * width));
     });
+  }
+
+  [[nodiscard]] bool time_runs_fastest() const override { return file_.time_runs_fastest(); }
+  Result<> select_frame(FrameIndex frame) override {
+    if (frame != FrameIndex()) frame_start_ += Box{{}, dims_}.voxels();
+    return {};
   }
 
   void interrupt() override { draft_.interrupt(); }
@@ -46,6 +52,7 @@ class PlainSink final : public Sink {
   Draft draft_;
   Dims dims_;
   FlatFile file_;
+  std::uint64_t frame_start_ = 0;  // In voxels.
   std::mutex mutex_;  // The kernel takes writes to one file in turn anyway, and spins while they wait.
 };
 
@@ -58,7 +65,7 @@ class GzipSink final : public Sink {
 
   Result<> write(std::uint32_t level, const Box& box, ByteView voxels) override {
     MT_CHECK(level == 0 && box.start[2] == next_plane_);
-    if (next_plane_ == 0) {
+    if (end_ == 0) {
       MT_TRY(append(bytes_of({"\x1F\x8B\x08\0\0\0\0\0\0\x03", 10})));
       MT_TRY(compress(header_.view()));
     }
@@ -71,6 +78,12 @@ class GzipSink final : public Sink {
 
   void interrupt() override { draft_.interrupt(); }
   [[nodiscard]] bool self_contained() const override { return true; }
+
+  [[nodiscard]] bool time_runs_fastest() const override { return true; }
+  Result<> select_frame(FrameIndex /*frame*/) override {
+    next_plane_ = 0;
+    return {};
+  }
 
   Result<> finish() override {
     Bytes trailer(bytes_of({"\x03\0", 2}));  // An empty last block.

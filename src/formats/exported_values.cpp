@@ -18,7 +18,8 @@ Result<> check_meaning(const Opening& opening, std::optional<std::uint64_t> chec
   constexpr std::size_t kBatchBytes = 4 * kMiB;
   Volume& volume = reader.volume;
   if (!has_meaning(volume)) return {};
-  if (!checksum) {
+  // It is a checksum of all frames.
+  if (!checksum || volume.source.contains(" of 0 to ")) {
     volume.doubts.emplace_back(
         "the export has no checksum, so its unit and polarity may be those of other values");
     return {};
@@ -29,12 +30,17 @@ Result<> check_meaning(const Opening& opening, std::optional<std::uint64_t> chec
   const Dims batch = grown(least, dims, std::min(kBatchBytes, opening.options.memory_bytes) / width);
   std::uint64_t found = 0;
   Bytes voxels;
-  MT_TRY(for_each_box({{}, dims}, batch, [&](const Box& box) -> Result<> {
+  const auto add_box = [&](const Box& box) -> Result<> {
     voxels.resize(box.voxels() * width);
     MT_TRY(reader.read(box, voxels.span()));
     found = add(found, voxels.view(), width);
     return {};
-  }));
+  };
+  for (std::uint32_t frame = 0; frame < volume.frames(); ++frame) {
+    if (reader.select) reader.select(volume.frame_at(frame));
+    MT_TRY(for_each_box({{}, dims}, batch, add_box));
+  }
+  if (reader.select) reader.select({});
   if (found == checksum) return {};
   volume.unit.reset();
   volume.inverted = false;

@@ -29,7 +29,8 @@ Sample real_sample(const Volume& volume, FlatFormat format) {
 
 FlatFile::FlatFile(FlatFormat format, const Volume& volume, const Lattice& lattice,
                    std::optional<std::uint32_t> voxels_crc32)
-    : stored_(sample_of(volume.type)),
+    : format_(format),
+      stored_(sample_of(volume.type)),
       slope_(volume.slope),
       intercept_(volume.intercept),
       real_((format == FlatFormat::nrrd || format == FlatFormat::tiff) && stored_ != Sample::rgb8 &&
@@ -41,9 +42,11 @@ FlatFile::FlatFile(FlatFormat format, const Volume& volume, const Lattice& latti
 }
 
 FlatFile::FlatFile(FlatFormat format, const ScanInfo& scan, const Volume& part)
-    : FlatFile(format, part, Lattice::of(part),
-               part.dims == scan.volume.dims && scan.voxels_crc32 != 0 ? std::optional(scan.voxels_crc32)
-                                                                       : std::nullopt) {}
+    : FlatFile(
+          format, part, Lattice::of(part),
+          part.dims == scan.volume.dims && part.frames() == scan.volume.frames() && scan.voxels_crc32 != 0
+              ? std::optional(scan.voxels_crc32)
+              : std::nullopt) {}
 
 ByteView FlatFile::convert(ByteView voxels, Bytes& room) const {
   if (!real_) return voxels;

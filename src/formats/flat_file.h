@@ -22,12 +22,14 @@ class FlatFile {
   [[nodiscard]] ByteView header() const { return header_.view(); }
   [[nodiscard]] std::size_t bytes_per_voxel() const { return sample_bytes(written_); }
   [[nodiscard]] bool converts() const { return real_; }
+  [[nodiscard]] bool time_runs_fastest() const { return format_ == FlatFormat::nifti; }
 
   // Stored voxels as the file holds them: themselves, or else in `room`. NRRD and TIFF have no place for a
   // slope or an intercept that other tools heed, so they hold real values.
   ByteView convert(ByteView voxels, Bytes& room) const;
 
  private:
+  FlatFormat format_;
   Sample stored_;
   double slope_;
   double intercept_;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/checksum.h"
+#include "base/frame_info.h"
 #include "formats/deflate.h"
 #include "formats/draft.h"
 #include "formats/flat_file.h"
@@ -162,7 +163,8 @@ Bytes encode_png(ByteView pixels, std::uint32_t width, std::uint32_t height, boo
 
 // A curved reformat lies in no plane, so it has only a spacing.
 Bytes encode_flat(const Slice& slice, FlatFormat format) {
-  Volume volume = slice.scan->volume;
+  const FrameIndex frame = slice.request.frame;
+  Volume volume = picked_volume(slice.scan->volume, {frame.time, frame.channel}).value();
   volume.dims = {slice.width, slice.height, 1};
   Lattice lattice;
   if (const std::optional<Affine> grid = pixel_grid(slice)) {
@@ -223,7 +225,7 @@ Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional
     return packed;
   }
   if (volume.type == VoxelType::rgb8) return encode_png(slice.pixels, slice.width, slice.height, true);
-  if (!window) window = volume.window;
+  if (!window) window = channel_window(volume, slice.request.frame.channel);
   Bytes greys = visit(sample_of(volume.type), [&]<class T>(T) {
     return grey_levels<T>(slice, window ? *window : range_of<T>(slice));
   });
@@ -247,7 +249,7 @@ Result<> save_slice(const Path& path, const Slice& slice, std::optional<DisplayW
   const ImageFormat format = MT_TRY(image_format(path));
   MT_TRY(check_whole(slice));
   if (format == ImageFormat::raw) return write_output(path, slice.pixels);  // With no copy.
-  return write_output(path, MT_TRY(encode_image(slice, format, window, black_outside)).view());
+  return write_output(path, MT_TRY(encode_image(slice, format, std::move(window), black_outside)).view());
 }
 
 }  // namespace microtome

@@ -121,14 +121,20 @@ Result<Reader> narrow(const Opening& opening, Reader wide) {
                   sample_name(wide.sample), bytes / kMiB, budget / kMiB);
   }
   Census census;
-  MT_TRY(read_in_batches(wide, {{}, dims}, batch, [&](ByteView samples, const Box&) {
-    visit(wide.sample, [&]<class T>(T) { census.add<T>(samples); });
-    return census.fits_float || census.fits_ids();
-  }));
+  for (std::uint32_t frame = 0; frame < wide.volume.frames() && (census.fits_float || census.fits_ids());
+       ++frame) {
+    if (wide.select) wide.select(wide.volume.frame_at(frame));
+    MT_TRY(read_in_batches(wide, {{}, dims}, batch, [&](ByteView samples, const Box&) {
+      visit(wide.sample, [&]<class T>(T) { census.add<T>(samples); });
+      return census.fits_float || census.fits_ids();
+    }));
+  }
+  if (wide.select) wide.select({});
   const bool labels = wide.volume.labels;
   const std::optional<Sample> exact = census.smallest_type(labels);
   Reader reader{wide.volume, exact.value_or(Sample::float32), wide.access};
   reader.finish = wide.finish;
+  reader.select = wide.select;
   reader.doubts_from_reads = wide.doubts_from_reads;
   reader.attributes = wide.attributes;
   const std::string_view name = sample_name(wide.sample);

@@ -5,6 +5,7 @@
 #include "base/json.h"
 #include "formats/dense.h"
 #include "formats/exported_values.h"
+#include "formats/frames.h"
 #include "formats/nifti_forms.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
@@ -255,6 +256,17 @@ Result<Reader> open_with(const Opening& opening, const Header& header, bool big_
     MT_TRY(read_geometry(opening, header, analyze, reader.volume));
   if (own) restore(own->volume, header, reader);
   DenseLayout layout = MT_TRY(choose_layout(opening, axes, reader.volume));
+  if (!analyze && opening.options.depth != DepthAxis::time) {
+    const int unit = XYZT_TO_TIME(header.xyzt_units);
+    const double seconds = unit == NIFTI_UNITS_SEC    ? 1
+                           : unit == NIFTI_UNITS_MSEC ? 1e-3
+                           : unit == NIFTI_UNITS_USEC ? 1e-6
+                                                      : NAN;
+    set_even_times(reader.volume, header.pixdim[4] * seconds, header.toffset * seconds);
+  }
+  if (own && (!reader.volume.time_step ||
+              static_cast<float>(header.pixdim[4]) == static_cast<float>(own->volume.time_step.value_or(0))))
+    restore_frames(opening, own->volume, reader.volume);
 
   const auto offset = static_cast<double>(header.vox_offset);
   if (!(offset >= 0 && offset < 0x1p40)) return refuse(path, "its voxel offset, {}, is out of range", offset);

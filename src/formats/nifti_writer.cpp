@@ -100,7 +100,8 @@ bool fits_header(const Volume& volume) {
                               window.centre + window.width / 2};
   for (const auto& row : Lattice::of(volume).affine()) numbers.insert(numbers.end(), row.begin(), row.end());
   // Readers narrow uint32, and scale no colours.
-  return window.curve.empty() && !volume.inverted && !volume.unit && volume.type != VoxelType::uint32 &&
+  return volume.frames() == 1 && window.curve.empty() && !volume.inverted && !volume.unit &&
+         volume.type != VoxelType::uint32 &&
          (volume.type != VoxelType::rgb8 || (volume.slope == 1 && volume.intercept == 0)) &&
          std::ranges::all_of(numbers, [](double number) { return static_cast<Real>(number) == number; });
 }
@@ -134,8 +135,10 @@ Bytes make_header(const Volume& volume, const Lattice& lattice, std::optional<st
   const Bytes extensions = make_extensions<Real>(volume, voxels_crc32);
   header.vox_offset = static_cast<decltype(header.vox_offset)>(sizeof header + extensions.size());
   std::ranges::copy(magic, header.magic);
-  header.dim[0] = 3;
+  header.dim[0] = volume.channels > 1 ? 5 : volume.time_points > 1 ? 4 : 3;
   for (std::size_t i = 0; i < 7; ++i) header.dim[i + 1] = i < 3 ? volume.dims[i] : 1;
+  header.dim[4] = volume.time_points;
+  header.dim[5] = volume.channels;
   header.datatype = kCodes.at(std::to_underlying(volume.type));
   header.bitpix = static_cast<std::int16_t>(8 * voxel_bytes(volume.type));
   header.scl_slope = static_cast<Real>(volume.slope);
@@ -146,6 +149,11 @@ Bytes make_header(const Volume& volume, const Lattice& lattice, std::optional<st
     header.cal_max = static_cast<Real>(volume.window->centre + volume.window->width / 2);
   }
   write_geometry(volume, lattice, header);
+  if (volume.time_step && volume.time_unit == "s") {
+    header.xyzt_units |= NIFTI_UNITS_SEC;
+    header.pixdim[4] = static_cast<Real>(*volume.time_step);
+    header.toffset = static_cast<Real>(volume.times.empty() ? 0 : volume.times[0]);
+  }
   Bytes out;
   out.put(header);
   out.append(extensions.view());

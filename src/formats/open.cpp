@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/frame_info.h"
 #include "base/json.h"
 #include "formats/archive.h"
 #include "formats/reader.h"
@@ -61,6 +62,12 @@ class ReaderSource final : public Source {
     // A file that is being written looks damaged, and the change is the better explanation.
     MT_TRY(result ? watch_.check_reads() : watch_.check());
     return result;
+  }
+
+  Result<> select_frame(FrameIndex frame) override {
+    MT_TRY(check_frame(frame, volume().time_points, volume().channels));
+    if (volume().frames() > 1) reader_.select(frame);
+    return {};
   }
 
   Result<> finish() override {
@@ -201,6 +208,30 @@ Result<Reader> open_listed(const Opening& opening) {
   return is_dicom(first) ? open_dicom(opening) : is_tiff(first) ? open_tiff(opening) : open_pictures(opening);
 }
 
+Result<> settle_frames(const Opening& opening, Reader& reader) {
+  const Path& path = opening.path;
+  Volume& volume = reader.volume;
+  if (volume.frames() == 1) return {};
+  MT_CHECK(reader.select != nullptr);
+  if (reader.sample == Sample::rgb8 && volume.channels > 1)
+    return refuse(path, "has {} channels in colour: choose one with --channel 0 to {}", volume.channels,
+                  volume.channels - 1);
+  if (volume.dims[2] > 1) return {};
+  std::erase(volume.doubts, kSingleSlice);
+  if (opening.options.depth == DepthAxis::none) return {};
+  // Writers often call the slices of a stack time points or channels, but then they say nothing more of them.
+  const std::string_view axis = volume.time_points > 1 ? "time" : "channel";
+  const std::string question = fmt::format("{} {} of a single slice; if they are slices, give --depth {}",
+                                           volume.time_points > 1 ? volume.time_points : volume.channels,
+                                           volume.time_points > 1 ? "time points" : "channels", axis);
+  const bool named = !volume.channel_info.empty() && !volume.channel_info[0].name.empty();
+  if (!volume.time_unit && !named && std::min(volume.time_points, volume.channels) == 1)
+    return refuse(path, "has {}; if not, give --depth none, or choose one with --{} 0 to {}", question, axis,
+                  volume.frames() - 1);
+  volume.doubts.push_back("these are " + question);
+  return {};
+}
+
 // An import gives the same options to all its inputs, so there an option may mean nothing to one of them.
 enum class OptionsFor : std::uint8_t { this_input, many_inputs };
 
@@ -210,6 +241,7 @@ Result<Reader> open_reader(const Opening& opening, OptionsFor scope) {
   if (series.empty() && !options.series.empty()) return refuse(path, "has no series, so leave out --series");
   if (scope == OptionsFor::this_input && options.order == Order::falling && !reader.heeds_order)
     return refuse(path, "states the order of its slices itself, so leave out --order");
+  MT_TRY(settle_frames(opening, reader));
   if (options.spacing_mm) MT_TRY(apply_spacing(*options.spacing_mm, reader.volume));
   reader.volume.labels |= options.labels;
   if (is_wide(reader.sample) && !reader.keeps_type) reader = MT_TRY(narrow(opening, std::move(reader)));
@@ -251,6 +283,24 @@ std::string describe_orientation(const Lattice& lattice) {
   return fmt::format("x to {}, y to {}, z to {}{}{}", towards[0], towards[1], towards[2],
                      oblique ? "; oblique" : "",
                      shear >= 0.05 ? fmt::format("; sheared by {:.1f} degrees", shear) : "");
+}
+
+std::string describe_times(const Volume& volume) {
+  std::string text = std::to_string(volume.time_points);
+  const std::string unit = volume.time_unit.value_or("");
+  if (!volume.times.empty())
+    text += fmt::format(", from {:g} to {:g} {}", volume.times.front(), volume.times.back(), unit);
+  if (volume.time_step) text += fmt::format(", {:g} {} apart", *volume.time_step, unit);
+  return text;
+}
+
+std::string describe_channels(const Volume& volume) {
+  std::string text = std::to_string(volume.channels);
+  for (std::size_t i = 0; i < volume.channel_info.size(); ++i) {
+    if (const std::string& name = volume.channel_info[i].name; !name.empty())
+      text += fmt::format("; {} is {}", i, name);
+  }
+  return text;
 }
 
 template <class Enum>
@@ -306,6 +356,8 @@ std::string describe(const Volume& volume) {
   };
   const auto triple = [](const Vec3& a) { return fmt::format("{:.7g} x {:.7g} x {:.7g}", a[0], a[1], a[2]); };
   line("size", triple(to_vec(volume.dims)));
+  if (volume.time_points > 1) line("time points", describe_times(volume));
+  if (volume.channels > 1) line("channels", describe_channels(volume));
   line("type", fmt::format("{}{}{}", type_name(volume.type), volume.labels ? ", labels" : "",
                            volume.inverted ? ", shown inverted" : ""));
   line("spacing", volume.spacing_mm ? triple(*volume.spacing_mm) + " mm" : "unknown");

@@ -20,8 +20,9 @@ enum class DepthAxis : std::uint8_t {
   time,     // Its time points or frames.
   channel,  // Its channels.
   files,    // The numbered files of a folder, though their names suggest something else.
+  none,     // Nothing: its time points or channels really are single slices.
 };
-inline constexpr std::array<std::string_view, 3> kDepthNames{"time", "channel", "files"};
+inline constexpr std::array<std::string_view, 4> kDepthNames{"time", "channel", "files", "none"};
 Result<DepthAxis> parse_depth(std::string_view name);
 
 // What the user says puts numbered slices, or DICOM's time points, in order.

@@ -164,6 +164,7 @@ Result<SliceRequest> PlaneSpec::resolve(const Volume& volume) const {
   MT_TRY(check());
   SliceRequest request = MT_TRY(plane_of(*this, volume));
   request.interp = MT_TRY(interp_named(interp));
+  request.frame = {time, channel};
   request.fill = fill.value_or(for_display ? darkest(volume) : 0);
   const bool whole = slab && !samples && !thickness && !thickness_voxels;
   request.level = level.value_or(whole ? kFinestLevel : 0);

@@ -2,6 +2,7 @@
 
 #include "base/parallel.h"
 #include "base/printable.h"
+#include "formats/frames.h"
 
 namespace microtome::formats {
 namespace {
@@ -11,17 +12,15 @@ constexpr std::int64_t kMaxChoices = 1 << 18;
 constexpr std::uint64_t kMaxValues = std::uint64_t{1} << 60;  // So that their bytes can be counted.
 constexpr std::size_t kMaxSeriesInMessage = 12;
 
-Result<std::uint32_t> choose_one(const Path& path, std::string_view noun, std::string_view option,
-                                 std::optional<std::uint32_t> wanted, std::int64_t count, Volume& volume) {
-  if (count == 1 && wanted.value_or(0) == 0) return 0;
+// Returns how many are taken.
+Result<std::uint32_t> pick(const Path& path, std::string_view noun, std::string_view option,
+                           std::optional<std::uint32_t> wanted, std::int64_t count, Volume& volume) {
+  if (!wanted || (count == 1 && *wanted == 0)) return count;
   if (count == 1) return refuse(path, "has only one {}, so leave out {}", noun, option);
-  if (!wanted || *wanted >= count) {
-    const std::string or_depth = fmt::format("; if they are slices, give --depth {}", option.substr(2));
-    return refuse(path, "holds several volumes, {} {}s: choose one with {} 0 to {}{}", count, noun, option,
-                  count - 1, volume.dims[2] == 1 ? or_depth : "");
-  }
+  if (*wanted >= count)
+    return refuse(path, "has {} {}s: choose one with {} 0 to {}", count, noun, option, count - 1);
   volume.source += fmt::format(", {} {} of 0 to {}", noun, *wanted, count - 1);
-  return *wanted;
+  return 1;
 }
 
 // Decodes at least one plane for each thread, however few are asked for, and keeps the rest for later.
@@ -33,6 +32,7 @@ struct PlaneBatches {
   Bytes ahead;
   std::uint32_t ahead_from = 0;
   Pool pool{threads};
+  std::uint32_t first = 0;  // Of the selected time point.
 
   Result<> read(std::uint32_t z, std::span<std::byte> out) {
     if (z >= ahead_from && (z - ahead_from) * plane_bytes < ahead.size()) {
@@ -60,7 +60,7 @@ struct PlaneBatches {
 }  // namespace
 
 Result<> read_by_planes(const Opening& opening, Reader& reader, std::size_t scratch_bytes,
-                        PlaneDecoder decode) {
+                        PlaneDecoder decode, std::uint32_t time_points) {
   const auto [x, y, z] = reader.volume.dims;
   const std::size_t plane_bytes = std::size_t{x} * y * sample_bytes(reader.sample);
   const std::size_t budget = opening.options.memory_bytes;
@@ -71,12 +71,13 @@ Result<> read_by_planes(const Opening& opening, Reader& reader, std::size_t scra
                   x, y, std::max(plane_bytes, scratch_bytes) / kMiB, budget / kMiB);
   }
   const auto batches = std::make_shared<PlaneBatches>(
-      std::move(decode), plane_bytes, z,
+      std::move(decode), plane_bytes, z * time_points,
       std::min(opening.options.threads, threads_within(budget, plane_bytes + scratch_bytes)));
   reader.access = Access::planes_in_order;
   reader.read = [batches](const Box& box, std::span<std::byte> voxels) {
-    return batches->read(box.start[2], voxels);
+    return batches->read(batches->first + box.start[2], voxels);
   };
+  if (time_points > 1) reader.select = [batches, z](FrameIndex frame) { batches->first = frame.time * z; };
   return {};
 }
 
@@ -113,14 +114,16 @@ Result<Dims> check_dims(const Path& path, std::int64_t x, std::int64_t y, std::i
   return Dims{static_cast<std::uint32_t>(x), static_cast<std::uint32_t>(y), static_cast<std::uint32_t>(z)};
 }
 
-Result<Choice> choose(const Opening& opening, std::int64_t times, std::int64_t channels, Volume& volume) {
+Result<FrameIndex> choose(const Opening& opening, std::int64_t times, std::int64_t channels, Volume& volume) {
   const auto& [path, options, series, watch] = opening;
   if (std::min(times, channels) < 1 || times > kMaxChoices / channels ||
       Box{{}, volume.dims}.voxels() > kMaxValues / (times * channels)) {
     return refuse(path, "claims {} time points and {} channels, which is out of range", times, channels);
   }
-  const std::uint32_t time = MT_TRY(choose_one(path, "time point", "--time", options.time, times, volume));
-  return Choice{time, MT_TRY(choose_one(path, "channel", "--channel", options.channel, channels, volume))};
+  volume.time_points = MT_TRY(pick(path, "time point", "--time", options.time, times, volume));
+  volume.channels = MT_TRY(pick(path, "channel", "--channel", options.channel, channels, volume));
+  MT_TRY(check_frames_fit(path, volume));
+  return FramePick{options.time, options.channel}.in_scan();
 }
 
 Result<std::size_t> choose_series(const Opening& opening) {

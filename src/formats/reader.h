@@ -28,6 +28,8 @@ struct Reader {
   Attributes attributes{};
   std::function<std::vector<std::string>()> doubts_from_reads{};  // As in Source. It may be unset.
   bool heeds_order = false;                                       // --order was applied, if it was given.
+  // As Source::select_frame. A volume of several frames needs it; formats/frames.h has ways to set it.
+  std::function<void(FrameIndex)> select{};
 };
 
 struct Opening {
@@ -84,10 +86,9 @@ void restore_values(const Volume& exported, Reader& reader);
 // Refuses an empty or absurd size. What passes can be multiplied by 2^18 without overflow.
 Result<Dims> check_dims(const Path& path, std::int64_t x, std::int64_t y, std::int64_t z);
 
-struct Choice {
-  std::uint32_t time = 0;
-  std::uint32_t channel = 0;
-};
+inline bool names_depth(const Opening& opening) {
+  return opening.options.depth.value_or(DepthAxis::none) != DepthAxis::none;
+}
 
 // Whether --depth names an axis that the input has. The file's geometry is then of other axes.
 inline bool moves_depth(const Opening& opening, std::int64_t times, std::int64_t channels) {
@@ -102,9 +103,9 @@ void apply_depth(const Opening& opening, Axis& z, Axis& time, Axis& channel) {
   if (opening.options.depth == DepthAxis::channel) std::swap(z, channel);
 }
 
-// Which of several time points and channels to take. Refuses to guess, and notes the choice in the source.
-// If `volume` is one plane deep, the refusal names --depth too.
-Result<Choice> choose(const Opening& opening, std::int64_t times, std::int64_t channels, Volume& volume);
+// Counts in `volume` the time points and channels that the options do not pick one of, and notes a pick in
+// its source. Returns the first of the frames to take.
+Result<FrameIndex> choose(const Opening& opening, std::int64_t times, std::int64_t channels, Volume& volume);
 
 // Marks the entry of `opening.series` that the options ask for, or the only one, and returns its index.
 Result<std::size_t> choose_series(const Opening& opening);
@@ -115,9 +116,9 @@ std::unexpected<Error> refuse_series(const Opening& opening, std::string_view ca
 using PlaneDecoder = std::function<Result<>(std::uint32_t z, std::span<std::byte> plane)>;
 
 // Sets the reader's `read` to decode planes on as many cores as the memory budget allows, if one call
-// of `decode` needs `scratch_bytes`.
+// of `decode` needs `scratch_bytes`. With `time_points`, `z` counts on through them, and `select` is set too.
 Result<> read_by_planes(const Opening& opening, Reader& reader, std::size_t scratch_bytes,
-                        PlaneDecoder decode);
+                        PlaneDecoder decode, std::uint32_t time_points = 1);
 
 // Gives a wide reader the smallest voxel type that holds every value, which takes a pass over them.
 Result<Reader> narrow(const Opening& opening, Reader wide);

@@ -6,11 +6,13 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/frame_info.h"
 #include "base/pages.h"
 #include "client/box_reader.h"
 #include "client/voxel_summary.h"
 #include "formats/flat_file.h"
 #include "gateway/lookout.h"
+#include "gateway/plane_params.h"
 #include "gateway/voxels.h"
 
 namespace microtome::gateway {
@@ -65,7 +67,8 @@ Result<Reply> rebuild_band(const std::shared_ptr<User>& user, const ops::Version
   const Box box{band.start, band.size};
   client::BoxReader reader(read_host_for(user), version, order.asked_at);
   const auto voxels = std::make_shared<Bytes>(client::box_bytes(reader.shape().type, box));
-  MT_TRY(reader.rebuild(band.level, box, *voxels, order.stop));
+  MT_TRY(reader.rebuild(version->record.info.volume.number_of(band.frame), band.level, box, *voxels,
+                        order.stop));
   Slice read;
   read.pixels = voxels->span();
   read.storage = std::shared_ptr<std::byte>(voxels, voxels->data());
@@ -94,18 +97,20 @@ Async<Result<Reply>> read_band(Commons& commons, std::shared_ptr<Readers> reader
 class Download {
  public:
   Download(const Call& call, Executor executor, ScanInfo scan, std::uint32_t level, const Box& box,
-           FlatFile file)
+           FlatFile file, std::vector<FrameIndex> frames)
       : commons_(call.commons),
         readers_(call.readers),
         connection_(call.connection),
         executor_(std::move(executor)),
         scan_(std::move(scan)),
+        frames_(std::move(frames)),
         level_(level),
         box_(box),
         file_(std::make_shared<FlatFile>(std::move(file))),
         asked_at_(call.request.asked_at()),
         on_leaving_(call.request.stop, [this] { stop_.request_stop(); }) {
-    if (level == 0 && box.size == scan_.volume.dims) crc_ = std::make_shared<client::VolumeCrc>(scan_.volume);
+    if (level == 0 && box.size == scan_.volume.dims && frames_.size() == scan_.volume.frames())
+      crc_ = std::make_shared<std::atomic<std::uint32_t>>();
     const ops::Version opened = readers_->user()->opened(scan_.name);
     if (!opened || opened->record.info.version != scan_.version) return;
     if (level > 0) reduced_ = opened;
@@ -116,7 +121,9 @@ class Download {
   ~Download() { stop_.request_stop(); }
 
   [[nodiscard]] ByteView header() const { return file_->header(); }
-  [[nodiscard]] std::uint64_t voxel_bytes_in_all() const { return box_.voxels() * file_->bytes_per_voxel(); }
+  [[nodiscard]] std::uint64_t voxel_bytes_in_all() const {
+    return frames_.size() * box_.voxels() * file_->bytes_per_voxel();
+  }
 
   // Waits until the next piece is at hand.
   Async<Result<>> prepare() {
@@ -162,6 +169,7 @@ class Download {
     std::size_t bytes = 0;
     std::vector<Future<Result<Reply>>> coming{};  // One for each band.
     std::vector<Reply> bands{};                   // Those that have come.
+    std::uint64_t planes_before = 0;              // In earlier frames.
 
     [[nodiscard]] std::size_t pieces() const { return coming.size() * box.size[2]; }
   };
@@ -183,15 +191,15 @@ class Download {
       first.bands.push_back(MT_CO_TRY(co_await first.coming[first.bands.size()].get()));
     asked_at_.reset();
     if (lookout_ && client::end_of(first.box, 1) == client::end_of(box_, 1))
-      lookout_->pass_planes(client::end_of(first.box, 2) - box_.start[2]);
+      lookout_->pass_planes(first.planes_before + client::end_of(first.box, 2) - box_.start[2]);
     // The last slab is withheld, so a file with a wrong voxel is never whole.
-    if (crc_ && all_started() && slabs_.size() == 1 && crc_->value() != scan_.voxels_crc32)
+    if (crc_ && all_started() && slabs_.size() == 1 && *crc_ != scan_.voxels_crc32)
       co_return fail(Code::damaged, "the voxels of {} do not match the checksum taken at ingest", scan_.name);
     co_return Result<>();
   }
 
   void look_ahead(const Call& call, const ops::Version& version) {
-    lookout_ = std::make_shared<Lookout>(call, version, level_, box_, /*rebuilds=*/level_ > 0);
+    lookout_ = std::make_shared<Lookout>(call, version, frames_, level_, box_, /*rebuilds=*/level_ > 0);
     boost::asio::co_spawn(
         executor_, Lookout::keep(lookout_, Time::max(), stop_.get_token()),
         [outlook = outlook_, stop = stop_](const std::exception_ptr&, const Result<>& seen) {
@@ -200,9 +208,8 @@ class Download {
         });
   }
 
-  [[nodiscard]] bool all_started() const {
-    return rows_started_ == std::uint64_t{box_.size[1]} * box_.size[2];
-  }
+  [[nodiscard]] std::uint64_t rows_per_frame() const { return std::uint64_t{box_.size[1]} * box_.size[2]; }
+  [[nodiscard]] bool all_started() const { return rows_started_ == frames_.size() * rows_per_frame(); }
 
   // A thin slab fetches extents for only some of their planes, so a slab takes half of the spare memory.
   [[nodiscard]] Slab plan() const {
@@ -210,7 +217,7 @@ class Download {
     const std::size_t converted = file_->converts() ? file_->bytes_per_voxel() : 0;
     const std::size_t most_bytes = std::max(kLeastSlabBytes, commons_.budget.spare() / 2);
     Slab slab{
-        slab_after(box_, rows_started_, most_bytes / (stored + converted)),
+        slab_after(box_, rows_started_ % rows_per_frame(), most_bytes / (stored + converted)),
         std::make_shared<Budget::Lease>(commons_.budget, Party{readers_->user()->account(), connection_})};
     for (const Box& band : bands_of(slab.box))
       slab.bytes += mapped_bytes(band.voxels() * stored) + (band.voxels() * converted);
@@ -227,8 +234,11 @@ class Download {
   }
 
   void start(Slab slab) {
+    const std::uint64_t nth = rows_started_ / rows_per_frame();
+    const FrameIndex frame = frames_[nth];
+    slab.planes_before = nth * box_.size[2];
     for (const Box& band : bands_of(slab.box)) {
-      const geometry::Selection selection{level_, band.start, band.size};
+      const geometry::Selection selection{level_, band.start, band.size, {1, 1, 1}, frame};
       const SliceOrder order{
           .scan = scan_.name,
           .asked_at = asked_at_.value_or(Clock::now()),
@@ -240,7 +250,8 @@ class Download {
           .lease = slab.lease};
       const Time give_up_at = asked_at_.value_or(Clock::now() + kPatience);
       boost::asio::co_spawn(
-          executor_, read_band(commons_, readers_, connection_, order, encoder(band), give_up_at, reduced_),
+          executor_,
+          read_band(commons_, readers_, connection_, order, encoder(band, frame), give_up_at, reduced_),
           [done = slab.coming.emplace_back(executor_).setter()](const std::exception_ptr& error,
                                                                 Result<Reply> result) {
             done(error ? fail(Code::internal, "the read failed") : std::move(result));
@@ -250,9 +261,17 @@ class Download {
     slabs_.push_back(std::move(slab));
   }
 
-  [[nodiscard]] Encode encoder(const Box& band) const {
-    return [file = file_, crc = crc_, band](const Slice& read) -> Result<Reply> {
-      if (crc) crc->add(read.pixels, band, band);
+  [[nodiscard]] Encode encoder(const Box& band, FrameIndex frame) const {
+    const Volume shape{.dims = scan_.volume.dims,
+                       .type = scan_.volume.type,
+                       .time_points = scan_.volume.time_points,
+                       .channels = scan_.volume.channels};
+    return [file = file_, crc = crc_, shape, band, frame](const Slice& read) -> Result<Reply> {
+      if (crc) {
+        client::VolumeCrc own(shape);
+        own.add(read.pixels, band, band);
+        *crc ^= client::crc_in_frame(shape, shape.number_of(frame), own.value());
+      }
       if (!file->converts()) return bare_voxels(read);
       const auto room = std::make_shared<Bytes>();
       return Reply{.body = file->convert(read.pixels, *room), .storage = room};
@@ -264,20 +283,21 @@ class Download {
   const std::uint64_t connection_;
   const Executor executor_;
   const ScanInfo scan_;
+  const std::vector<FrameIndex> frames_;
   const std::uint32_t level_;
   const Box box_;
   const std::shared_ptr<const FlatFile> file_;
-  std::shared_ptr<client::VolumeCrc> crc_;  // Null unless the box is the whole scan.
-  std::optional<Time> asked_at_;            // Until the first slab has come, the request's deadline holds.
+  std::shared_ptr<std::atomic<std::uint32_t>> crc_;  // Null unless the box is the whole scan.
+  std::optional<Time> asked_at_;  // Until the first slab has come, the request's deadline holds.
   std::stop_source stop_;
   std::stop_callback<std::function<void()>> on_leaving_;
   std::shared_ptr<Lookout> lookout_;  // Null if the version has just been replaced.
   const std::shared_ptr<Result<>> outlook_ = std::make_shared<Result<>>();  // What that has found.
   ops::Version reduced_;                                                    // As for read_band.
   std::deque<Slab> slabs_;
-  std::uint64_t rows_started_ = 0;
-  std::size_t pieces_sent_ = 0;  // Of the first slab.
-  ByteView at_hand_;             // What `begin` has left of a piece.
+  std::uint64_t rows_started_ = 0;  // In all frames.
+  std::size_t pieces_sent_ = 0;     // Of the first slab.
+  ByteView at_hand_;                // What `begin` has left of a piece.
 };
 
 }  // namespace
@@ -292,17 +312,21 @@ Async<Result<Reply>> export_scan(Call call) {
   const auto skip = params.number<std::uint64_t>("skip").value_or(0);
   const bool versioned = params.has("version");
   if (skip > 0 && !versioned) params.reject("skip needs a version, or the file could mix two");
+  const FramePick frames = read_frames(params);
   if (!format) params.reject("an export needs a format: nii, nrrd or raw");
   if (start && !size) params.reject("start needs a size");
   const ScanInfo scan = MT_CO_TRY(co_await call.open_expected());
   MT_CO_TRY(call.request.check_resumption(scan, versioned));
 
   Box box{start.value_or(Dims{}), size.value_or(Dims{})};
-  const Volume volume = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
+  const Volume part = MT_CO_TRY(formats::part_of(scan, level, size ? std::optional(box) : std::nullopt));
+  const Volume volume = MT_CO_TRY(picked_volume(part, frames));
   box.size = volume.dims;
   const FlatFormat chosen = format.value_or(FlatFormat::raw);
+  FlatFile file(chosen, scan, volume);
+  std::vector<FrameIndex> in_order = frames_in_order(volume, frames, file.time_runs_fastest());
   const auto download = std::make_shared<Download>(call, co_await own_executor(), scan, level, box,
-                                                   FlatFile(chosen, scan, volume));
+                                                   std::move(file), std::move(in_order));
   MT_CO_TRY(co_await download->prepare());  // So an outage gets a status, and not a short body.
   const std::uint64_t file_bytes = download->header().size() + download->voxel_bytes_in_all();
   if (skip >= file_bytes)

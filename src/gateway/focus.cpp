@@ -7,12 +7,14 @@ namespace microtome::gateway {
 
 ops::Tiles nearest_first(const ops::Tiles& tiles, const ScanInfo& scan, std::uint32_t level,
                          const Vec3& focus) {
-  const geometry::Grid grid = geometry::grid_of(geometry::shape_of(scan), level);
+  const geometry::Shape shape = geometry::shape_of(scan);
+  const geometry::Grid grid = geometry::grid_of(shape, level);
+  const std::uint32_t per_frame = geometry::extent_count(shape) / shape.frames();
   const auto lattice = geometry::Lattice::of(scan.volume);
   const Vec3 factors = level_factors(scan, level);
   const auto distance = [&](ExtentId extent) {
     constexpr double kFar = 1e9;  // Beyond any scan. A larger focus could overflow.
-    const Dims cell = grid.cell(extent);
+    const Dims cell = grid.cell(extent % per_frame);
     Vec3 offset{};
     for (std::size_t axis = 0; axis < 3; ++axis)
       offset[axis] =

@@ -1,6 +1,8 @@
 #include "gateway/lookout.h"
 
+#include "base/frame_info.h"
 #include "formats/flat_file.h"
+#include "gateway/plane_params.h"
 #include "gateway/voxels.h"
 
 namespace microtome::gateway {
@@ -40,18 +42,26 @@ client::ReadHost read_host_for(const std::shared_ptr<User>& user) {
           }};
 }
 
-Lookout::Lookout(const Call& call, const ops::Version& version, std::uint32_t level, const Box& box,
-                 bool rebuilds)
+Lookout::Lookout(const Call& call, const ops::Version& version, std::span<const FrameIndex> frames,
+                 std::uint32_t level, const Box& box, bool rebuilds)
     : pool_(call.commons.lookouts),
       box_(box),
-      watch_(read_host_for(call.readers->user()), version, call.request.asked_at()),
-      pass_(watch_.plan(level, {box, {}, kExtentUnit, kBlockVoxels})) {
-  pass_.rebuilds = rebuilds;
+      watch_(read_host_for(call.readers->user()), version, call.request.asked_at()) {
+  for (const FrameIndex frame : frames) {
+    passes_.push_back(&watch_.plan(version->record.info.volume.number_of(frame), level,
+                                   {box, {}, kExtentUnit, kBlockVoxels}));
+    passes_.back()->rebuilds = rebuilds;
+  }
 }
 
-void Lookout::pass_planes(std::uint32_t count) {
-  while (passed_ < pass_.blocks.size() && client::end_of(pass_.blocks[passed_], 2) <= box_.start[2] + count)
-    pass_.fetched[passed_++] = true;
+void Lookout::pass_planes(std::uint64_t count) {
+  const client::Blocks& blocks = passes_[0]->blocks;
+  for (; passed_ < passes_.size() * blocks.size(); ++passed_) {
+    const std::size_t nth = passed_ / blocks.size();
+    const std::size_t block = passed_ % blocks.size();
+    if ((nth * box_.size[2]) + client::end_of(blocks[block], 2) - box_.start[2] > count) return;
+    passes_[nth]->fetched[block] = true;
+  }
 }
 
 // A look that gets no thread is only left out.
@@ -73,6 +83,7 @@ Async<Result<Reply>> watch_box(Call call) {
   const auto start = params.numbers<std::uint32_t, 3>("start");
   const auto size = params.numbers<std::uint32_t, 3>("size");
   const auto wanted = params.number<std::uint64_t>("version");
+  const FramePick pick = read_frames(params);
   MT_CO_TRY(params.finish());
   if (!wanted || !size) co_return fail(Code::invalid, "a box needs a version and a size");
   ops::Version version = call.readers->user()->opened(call.request.path[2], *wanted);
@@ -80,7 +91,9 @@ Async<Result<Reply>> watch_box(Call call) {
   MT_CO_TRY(ops::require_version(version->record.info, *wanted));
   const Box box{start.value_or(Dims{}), *size};
   MT_CO_TRY(formats::part_of(version->record.info, level, box));
-  const auto lookout = std::make_shared<Lookout>(call, version, level, box, /*rebuilds=*/false);
+  const std::vector<FrameIndex> frames =
+      frames_in_order(MT_CO_TRY(picked_volume(version->record.info.volume, pick)), pick, false);
+  const auto lookout = std::make_shared<Lookout>(call, version, frames, level, box, /*rebuilds=*/false);
   MT_CO_TRY(co_await Lookout::keep(lookout, Clock::now() + kLongestWatch, call.request.stop));
   co_return json_reply({{"ok", true}});
 }

@@ -11,11 +11,12 @@ client::ReadHost read_host_for(const std::shared_ptr<User>& user);
 
 class Lookout {
  public:
-  // `rebuilds` is as in ReadWatch::Pass.
-  Lookout(const Call& call, const ops::Version& version, std::uint32_t level, const Box& box, bool rebuilds);
+  // The frames are in the order in which they are read. `rebuilds` is as in ReadWatch::Pass.
+  Lookout(const Call& call, const ops::Version& version, std::span<const FrameIndex> frames,
+          std::uint32_t level, const Box& box, bool rebuilds);
 
-  // So many of the box's first planes are no longer needed. One thread calls it.
-  void pass_planes(std::uint32_t count);
+  // So many planes, counted on through the frames, are no longer needed. One thread calls it.
+  void pass_planes(std::uint64_t count);
   // Fails as soon as the rest of the box cannot be read. Succeeds at `until`, or after `stop`.
   static Async<Result<>> keep(std::shared_ptr<Lookout> self, Time until, std::stop_token stop);
 
@@ -23,8 +24,8 @@ class Lookout {
   Pool& pool_;
   const Box box_;
   client::ReadWatch watch_;
-  client::ReadWatch::Pass& pass_;
-  std::size_t passed_ = 0;  // Blocks.
+  std::vector<client::ReadWatch::Pass*> passes_;
+  std::size_t passed_ = 0;  // Blocks, in all frames.
 };
 
 }  // namespace microtome::gateway

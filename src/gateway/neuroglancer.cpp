@@ -34,19 +34,23 @@ Lattice zarr_to_patient(const Volume& volume) {
   return lattice;
 }
 
-// The matrix's columns are the Zarr's axes (the channel if there is one, z, y and x) and the translation. Its
-// rows follow the keys of `outputDimensions`, which Json writes in alphabetical order.
+// The matrix's columns are the Zarr's axes (time and channel if it has them, z, y and x) and the translation.
+// Its rows follow the keys of `outputDimensions`, which Json writes in alphabetical order.
 Json transform_of(const Volume& volume) {
   const auto [steps, origin] = zarr_to_patient(volume);
   Json dimensions = dimensions_of(volume);
   std::vector<std::vector<double>> matrix;
   for (const std::size_t row : {0, 1, 2})
     matrix.push_back({steps[2][row], steps[1][row], steps[0][row], origin[row] / unit_of(volume)});
-  if (volume.type == VoxelType::rgb8) {
-    for (auto& row : matrix) row.insert(row.begin(), 0);
-    matrix.insert(matrix.begin(), {1, 0, 0, 0, 0});
-    dimensions["c^"] = Json::array({1, ""});  // The caret lets one shader read every channel.
-  }
+  const auto add_first_column = [&](const char* name, std::ptrdiff_t row) {
+    for (auto& each : matrix) each.insert(each.begin(), 0);
+    matrix.insert(matrix.begin() + row, std::vector<double>(matrix[0].size()))->front() = 1;
+    dimensions[name] = Json::array({1, ""});
+  };
+  // A caret lets one shader read every channel. With a prime, the layer shows one at a time.
+  if (volume.type == VoxelType::rgb8) add_first_column("c^", 0);
+  if (volume.channels > 1) add_first_column("c'", 0);
+  if (volume.time_points > 1) add_first_column("t", std::ssize(matrix) - 3);
   return {{"matrix", matrix}, {"outputDimensions", dimensions}};
 }
 
@@ -88,6 +92,10 @@ Json layer_of(const ScanInfo& scan, const std::string& url) {
   Json layer({{"name", scan.name},
               {"type", "image"},
               {"source", {{"url", "zarr3://" + source}, {"transform", transform_of(real)}}}});
+  if (real.channels > 1) {
+    layer["localDimensions"]["c'"] = Json::array({1, ""});
+    layer["localPosition"] = Json::array({0});
+  }
   if (real.type == VoxelType::rgb8) {
     layer["shader"] =
         "void main() { emitRGB(vec3(toNormalized(getDataValue(0)), toNormalized(getDataValue(1)), "
@@ -120,6 +128,11 @@ Json neuroglancer_state(const ScanInfo& scan, const std::string& url) {
               {"projectionScale", 2 * longest_side / unit_of(volume)},
               {"layout", "4panel"},
               {"layers", Json::array({layer_of(scan, url)})}});
+  if (volume.time_points > 1) {
+    state["dimensions"]["t"] = Json::array({1, ""});
+    state["position"].insert(state["position"].begin(), 0);
+    state["displayDimensions"] = {"x", "y", "z"};
+  }
   // A quarter turn about x makes the panes radiological. Without it, two of them have the head at the bottom.
   if (volume.affine)
     state["crossSectionOrientation"] = {-std::numbers::sqrt2 / 2, 0, 0, std::numbers::sqrt2 / 2};

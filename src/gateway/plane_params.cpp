@@ -29,7 +29,9 @@ PlaneSpec read_plane(Params& params) {
                   .samples = params.number<std::uint32_t>("samples"),
                   .w = params.numbers<double, 3>("w"),
                   .thickness = params.number<double>("thickness", /*finite=*/false),
-                  .thickness_voxels = params.number<double>("thickness_voxels", /*finite=*/false)};
+                  .thickness_voxels = params.number<double>("thickness_voxels", /*finite=*/false),
+                  .time = params.number<std::uint32_t>("time").value_or(0),
+                  .channel = params.number<std::uint32_t>("channel").value_or(0)};
   if (const auto text = params.text("path")) {
     const auto path = parse_path(*text);
     if (!path) params.reject(path.error().message);

@@ -32,7 +32,7 @@ const Parcel* Repeats::find(const Wanted& wanted) const {
   const auto fields = [](const Wanted& each) {
     const SliceRequest& request = each.request;
     return std::tie(each.scan, each.tiles, request.origin, request.u, request.v, request.interp, request.fill,
-                    request.level);
+                    request.level, request.frame);
   };
   return is_one_sample(wanted.request) && fields(asked) == fields(wanted) ? &answer : nullptr;
 }

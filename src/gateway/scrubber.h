@@ -14,7 +14,7 @@
 
 namespace microtome::gateway {
 
-inline constexpr std::size_t kMaxPanes = 32;
+inline constexpr std::size_t kMaxPanes = 80;  // The viewer has 16 for each of four channels and an overlay.
 
 // Requests are cut and sent in this order. The nodes too serve `bulk` last.
 enum class Urgency : std::uint8_t { foreground, background, bulk };

@@ -2,6 +2,7 @@
 #include "client/statistics.h"
 
 #include "gateway/lookout.h"
+#include "gateway/plane_params.h"
 #include "gateway/voxels.h"
 
 namespace microtome::gateway {
@@ -44,6 +45,7 @@ Async<Result<Reply>> measure_scan(Call call) {
   options.asked_at = call.request.asked_at();
   options.labels = params.text("labels");
   options.level = params.number<std::uint32_t>("level").value_or(0);
+  options.frame = read_frames(params).in_scan();
   options.bins = params.number<std::uint32_t>("bins").value_or(0);
   options.range = params.numbers<double, 2>("range");
   options.expected_version = params.number<std::uint64_t>("version").value_or(0);

@@ -1,5 +1,6 @@
 #include "gateway/voxels.h"
 
+#include "gateway/plane_params.h"
 namespace microtome::gateway {
 namespace {
 
@@ -64,15 +65,19 @@ Async<Result<Reply>> read_voxels(Call call) {
                             .start = params.numbers<std::uint32_t, 3>("start").value_or(Dims{}),
                             .size = size.value_or(Dims{}),
                             .step = params.numbers<std::uint32_t, 3>("step").value_or(Dims{1, 1, 1})};
+  const FramePick frames = read_frames(params);
   const bool bulk = params.choice<bool>("bulk", {"false", "true"}).value_or(false);
   MT_CO_TRY(params.finish());
   if (!version || !size) co_return fail(Code::invalid, "a box needs a version and a size");
   if (static_cast<double>((*size)[0]) * (*size)[1] * (*size)[2] > kMostVoxels)
     co_return fail(Code::invalid, "a box has at most {} voxels; ask for it in parts", kMostVoxels);
 
-  const ops::BoxOrder wanted{.version = *version,
-                             .select = [selection](const ScanInfo&) { return selection; },
-                             .bulk = bulk || !is_light(selection)};
+  const auto select = [selection, frames](const ScanInfo& scan) -> Result<Selection> {
+    Selection of_frame = selection;
+    of_frame.frame = MT_TRY(only_frame(scan.volume, frames));
+    return of_frame;
+  };
+  const ops::BoxOrder wanted{.version = *version, .select = select, .bulk = bulk || !is_light(selection)};
   const std::size_t voxels = Box{{}, *size}.voxels();
   SliceOrder order = MT_CO_TRY(co_await box_order(call, wanted, voxels));
   Encode encode;

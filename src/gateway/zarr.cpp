@@ -43,8 +43,9 @@ Async<Result<Reply>> read_chunk(Call call, Group group, std::span<const std::str
   std::vector<std::uint32_t> index;
   for (const std::string& text : key.subspan(2)) index.push_back(number(text));
   const auto select = [=](const ScanInfo& scan) -> Result<geometry::Selection> {
-    const Box box = MT_TRY(group.image(scan).box_of(level, index));
-    return geometry::Selection{level, box.start, box.size};
+    const Image image = group.image(scan);
+    const Box box = MT_TRY(image.box_of(level, index));
+    return geometry::Selection{level, box.start, box.size, {1, 1, 1}, image.frame_of(index)};
   };
   const auto encode = [=](const Slice& read) -> Result<Reply> {
     const Image image = group.image(*read.scan);

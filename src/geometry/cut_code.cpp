@@ -24,7 +24,11 @@ Result<> check_all_read(const ByteReader& in) {
 Bytes encode_cut(const Shape& shape, const SliceRequest& request) {
   Bytes out;
   each_field(shape, request, [&](const auto& field) { out.put(field); });
-  if (shape.kept != Shape().kept) out.put(shape.kept);
+  // The first frame is cut as a 3-D scan is.
+  const bool later_frame = request.frame != FrameIndex();
+  if (later_frame || shape.kept != Shape().kept) out.put(shape.kept);
+  if (later_frame)
+    out.put(std::array{shape.time_points, shape.channels, request.frame.time, request.frame.channel});
   return out;
 }
 
@@ -36,6 +40,11 @@ Result<Cut> decode_cut(ByteView code) {
     field = static_cast<T>(in.get<std::conditional_t<std::is_same_v<T, bool>, std::uint8_t, T>>());
   });
   if (!in.done()) shape.kept = in.get<decltype(shape.kept)>();
+  if (in.rest().size() >= 4 * sizeof(std::uint32_t)) {
+    for (std::uint32_t* field :
+         {&shape.time_points, &shape.channels, &request.frame.time, &request.frame.channel})
+      *field = in.get<std::uint32_t>();
+  }
   if (!in.ok() || shape.type > VoxelType::uint32 || request.interp > Interp::automatic ||
       request.slab > SlabMode::mean)
     return fail(Code::invalid, "the slice's parameters are malformed");

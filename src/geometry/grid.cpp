@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/frame_info.h"
 #include "base/result.h"
 #include "geometry/levels.h"
 
@@ -15,7 +16,7 @@ Dims extent_counts(const Dims& dims) {
   return {count(dims[0]), count(dims[1]), count(dims[2])};
 }
 
-std::uint64_t total_extents(const Shape& shape) {
+std::uint64_t extents_per_frame(const Shape& shape) {
   std::uint64_t total = 0;
   Dims dims = shape.dims;
   for (std::uint32_t level = 0; level < shape.levels; ++level) {
@@ -35,7 +36,11 @@ Halvings Shape::halvings(std::uint32_t level) const {
 }
 
 Shape shape_of(const ScanInfo& scan) {
-  Shape shape{scan.volume.dims, scan.volume.type, scan.levels};
+  Shape shape{.dims = scan.volume.dims,
+              .type = scan.volume.type,
+              .levels = scan.levels,
+              .time_points = scan.volume.time_points,
+              .channels = scan.volume.channels};
   for (std::size_t level = 1; level <= scan.volume.halved_axes.size() && level < kMaxLevels; ++level) {
     for (std::size_t axis = 0; axis < 3; ++axis) {
       if (!scan.volume.halved_axes[level - 1].contains("xyz"[axis])) shape.kept[axis] |= 1U << level;
@@ -54,11 +59,27 @@ Result<> check_shape(const Shape& shape) {
   if (shape.levels == 0 || shape.levels > kMaxLevels) {
     return fail(Code::invalid, "a scan must have 1 to {} levels", kMaxLevels);
   }
-  if (total_extents(shape) > kMaxExtents) {
+  if (const std::uint64_t frames = std::uint64_t{shape.time_points} * shape.channels;
+      frames == 0 || frames > kMaxFrames) {
+    return fail(Code::invalid,
+                "a scan of {} time points and {} channels is refused: their product must be 1 to {}",
+                shape.time_points, shape.channels, kMaxFrames);
+  }
+  if (shape.channels > kMaxChannels)
+    return fail(Code::invalid, "a scan has at most {} channels, and this has {}", kMaxChannels,
+                shape.channels);
+  if (shape.type == VoxelType::rgb8 && shape.channels > 1)
+    return fail(Code::invalid, "a scan of colours has one channel, and this has {}", shape.channels);
+  if (extents_per_frame(shape) > kMaxExtents / shape.frames()) {
     return fail(Code::invalid, "a scan of {} x {} x {} voxels is too large: the limit is {} extents", x, y, z,
                 kMaxExtents);
   }
   return {};
+}
+
+Result<Shape> select_frame(const Shape& shape, FrameIndex frame) {
+  MT_TRY(check_frame(frame, shape.time_points, shape.channels));
+  return shape.at_frame((frame.time * shape.channels) + frame.channel);
 }
 
 Box Grid::box(const Dims& cell) const {
@@ -72,6 +93,7 @@ Box Grid::box(const Dims& cell) const {
 
 Grid grid_of(const Shape& shape, std::uint32_t level) {
   Grid grid{shape.dims, extent_counts(shape.dims), 0};
+  if (shape.frame > 0) grid.first = static_cast<ExtentId>(shape.frame * extents_per_frame(shape));
   for (std::uint32_t done = 0; done < level; ++done) {
     const Dims dims = halved(grid.dims, shape.step_to(done + 1));
     grid = {dims, extent_counts(dims), grid.first + grid.size()};
@@ -79,6 +101,8 @@ Grid grid_of(const Shape& shape, std::uint32_t level) {
   return grid;
 }
 
-std::uint32_t extent_count(const Shape& shape) { return static_cast<std::uint32_t>(total_extents(shape)); }
+std::uint32_t extent_count(const Shape& shape) {
+  return static_cast<std::uint32_t>(extents_per_frame(shape) * shape.frames());
+}
 
 }  // namespace microtome::geometry

@@ -31,6 +31,16 @@ struct Shape {
   VoxelType type = VoxelType::uint16;
   std::uint32_t levels = 1;
   std::array<std::uint16_t, 3> kept{};  // For each axis, bit L is set if level L does not halve it.
+  std::uint32_t time_points = 1;
+  std::uint32_t channels = 1;
+  std::uint32_t frame = 0;  // The number of the frame whose extents `grid_of` gives.
+
+  [[nodiscard]] std::uint32_t frames() const { return time_points * channels; }
+  [[nodiscard]] Shape at_frame(std::uint32_t number) const {
+    Shape selected = *this;
+    selected.frame = number;
+    return selected;
+  }
 
   // From the level before to `level`: 0 or 1 on each axis.
   [[nodiscard]] Halvings step_to(std::uint32_t level) const {
@@ -43,8 +53,11 @@ struct Shape {
 
 Shape shape_of(const ScanInfo& scan);
 
-// Refuses an empty shape, an unknown type, a side above 2^20, too many levels, or too many extents.
+// Refuses an empty shape, an unknown type, a side above 2^20, or too many levels, frames or extents.
 Result<> check_shape(const Shape& shape);
+
+// Fails as `invalid` if the shape has no such frame.
+Result<Shape> select_frame(const Shape& shape, FrameIndex frame);
 
 // One level's extents. They are numbered from `first`, x fastest.
 struct Grid {
@@ -68,7 +81,7 @@ struct Grid {
 
 Grid grid_of(const Shape& shape, std::uint32_t level);
 
-// Extents in all levels. They are numbered from 0 with no gaps.
+// Extents in all levels of all frames. They are numbered from 0 with no gaps, frame after frame.
 std::uint32_t extent_count(const Shape& shape);
 
 }  // namespace microtome::geometry

@@ -138,7 +138,8 @@ Result<Plane> Plane::make(const Shape& shape, const SliceRequest& request) {
                 shape.levels - 1);
   }
   const auto level = static_cast<std::uint32_t>(request.level);
-  Plane plane{.grid = grid_of(shape, level),
+  const Shape frame = MT_TRY(select_frame(shape, request.frame));
+  Plane plane{.grid = grid_of(frame, level),
               .type = shape.type,
               .level = level,
               .interp = request.interp,

@@ -134,7 +134,8 @@ Bytes Reformat::encode(const ScanInfo& scan, const SliceRequest& request) {
                            .height = request.height,
                            .interp = request.interp,
                            .fill = request.fill,
-                           .level = request.level};
+                           .level = request.level,
+                           .frame = request.frame};
   out.append(encode_cut(shape_of(scan), frame).view());
   return out;
 }

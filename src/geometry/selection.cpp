@@ -21,7 +21,7 @@ Result<Crop> Crop::make(const Shape& shape, const Selection& selection) {
   MT_TRY(check_shape(shape));
   if (selection.level >= shape.levels)
     return fail(Code::invalid, "the scan has levels 0 to {}", shape.levels - 1);
-  const Grid grid = grid_of(shape, selection.level);
+  const Grid grid = grid_of(MT_TRY(select_frame(shape, selection.frame)), selection.level);
   for (std::size_t axis = 0; axis < 3; ++axis) {
     const std::uint64_t size = selection.size[axis];
     if (selection.step[axis] == 0) return fail(Code::invalid, "a step must be at least 1");

@@ -13,6 +13,7 @@ struct Selection {
   Dims start{};
   Dims size{};
   Dims step{1, 1, 1};
+  FrameIndex frame{};
 };
 
 // A checked selection of one shape. Each voxel comes from the one extent that owns it.
@@ -32,6 +33,7 @@ class Crop {
   // Makes the same list in steps: adds up to `count` more, and returns whether it is whole.
   bool extend_plan(std::vector<ExtentId>& extents, std::size_t count) const;
   [[nodiscard]] std::size_t extent_count() const;
+  [[nodiscard]] ExtentId first_extent() const { return grid_.first; }  // Of its level of its frame.
 
   // The size of an extent's piece, which is its selected voxels as a dense box. Safe for any number.
   [[nodiscard]] std::size_t piece_bytes(ExtentId extent) const;

@@ -28,6 +28,7 @@ class CheckedSource final : public Source {
   [[nodiscard]] const Volume& volume() const override { return inner_.volume(); }
   [[nodiscard]] Access access() const override { return inner_.access(); }
   Result<> read(const Box& box, std::span<std::byte> voxels) override { return inner_.read(box, voxels); }
+  Result<> select_frame(FrameIndex frame) override { return inner_.select_frame(frame); }
   Result<> finish() override {
     MT_TRY(inner_.finish());
     return check_();
@@ -242,10 +243,10 @@ Result<std::vector<std::string>> Filing::plane_ids(const ScanInfo* beyond) {
   // The search starts in the middle, since the ends are often blank, as those of other scans are.
   std::vector<std::uint32_t> planes = candidate_.plane_crcs;
   if (beyond != nullptr) {
-    const std::vector<std::uint32_t> runs = candidate_.crcs_of_runs(beyond->volume.dims[2]);
+    const std::vector<std::uint32_t> runs = candidate_.crcs_of_runs(planes_in(beyond->volume));
     if (const auto run = std::ranges::find(runs, beyond->voxels_crc32); run != runs.end()) {
       const auto first = planes.begin() + (run - runs.begin());
-      planes.erase(first, first + beyond->volume.dims[2]);
+      planes.erase(first, first + static_cast<std::ptrdiff_t>(planes_in(beyond->volume)));
     }
   }
   std::ranges::rotate(planes, planes.begin() + (std::ssize(planes) / 2));
@@ -328,7 +329,7 @@ Result<> Filing::check_no_conflict(const Kin& kin) const {
     case Relation::redescribed:
       if (!candidate_.is_dicom() && Provenance::of(kin.scan).own_place() != candidate_.provenance.place)
         return {};  // The scan is of another copy.
-      if (candidate_.volume.dims != kin.scan.volume.dims) {
+      if (!same_size(candidate_.volume, kin.scan.volume)) {
         return formats::refuse(path,
                                "has more slices than {}, and other attributes; correct those with set, or "
                                "give --replace-changed",

@@ -125,7 +125,7 @@ Result<> Filing::add_shorter_copy() {
   std::vector<Kin> shorter;
   for (const Kin& kin : std::exchange(kin_, std::move(earlier))) {
     note_if_stranded(kin.scan);
-    if (kin.scan.volume.dims[2] >= candidate_.volume.dims[2] || is_derived(candidate_, kin.scan) ||
+    if (planes_in(kin.scan.volume) >= planes_in(candidate_.volume) || is_derived(candidate_, kin.scan) ||
         !may_continue(kin.scan))
       continue;
     if (const Relation relation = MT_TRY(relation_to(kin.scan)); relation != Relation::other)
@@ -143,13 +143,13 @@ void Filing::note_if_stranded(const ScanInfo& scan) {
   constexpr std::size_t kMostNotes = 3;
   const Provenance was = Provenance::of(scan);
   // A scan with one sign may have no slice but blank ones.
-  if (notes_on_copies_.size() == kMostNotes || scan.volume.dims[2] == candidate_.volume.dims[2] ||
+  if (notes_on_copies_.size() == kMostNotes || planes_in(scan.volume) == planes_in(candidate_.volume) ||
       was.second_sign.empty() || is_in_place(was) || is_in_survey(was))
     return;
   notes_on_copies_.push_back(fmt::format(
       "it shares a picture with {}, which has {} slices and not {}; if it is a copy of that scan's folder, "
       "remove whichever scan is incomplete",
-      dump(scan.name), scan.volume.dims[2], candidate_.volume.dims[2]));
+      dump(scan.name), planes_in(scan.volume), planes_in(candidate_.volume)));
 }
 
 std::string Filing::name_below(const Path& root, const ScanInfo* earlier) const {

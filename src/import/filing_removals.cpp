@@ -110,7 +110,7 @@ Result<bool> Filing::is_anothers(const Former& former) {
 // A shorter series may lie between the scan's end images. Any other that overlaps it has one of those.
 Result<bool> Filing::may_share_images(const Former& former) {
   if (!former.likeness || former.likeness->depth() == 0 ||
-      former.likeness->depth() > candidate_.volume.dims[2])
+      former.likeness->depth() > planes_in(candidate_.volume))
     return true;
   return has_an_end_of(former);
 }
@@ -180,12 +180,12 @@ Result<bool> Filing::has_slices_of(const std::string& former, catalog::Likeness 
   const std::size_t depth = likeness.depth() > 0 ? likeness.depth() : catalog::Likeness::most_depth() + 1;
   const std::optional<ScanInfo> heir = MT_TRY(find_scan(former));
   const bool telling = std::ranges::count(ids_.telling, sign) > 0;
-  if (candidate_.volume.dims[2] < depth) return !heir && telling;
-  if (heir && heir->volume.dims[2] > likeness.depth() &&
+  if (planes_in(candidate_.volume) < depth) return !heir && telling;
+  if (heir && planes_in(heir->volume) > likeness.depth() &&
       std::ranges::count(ids_.signs, Provenance::of(*heir).sign) > 0)
     return false;  // That scan has only grown.
   if (likeness.depth() == 0) return true;
-  if (candidate_.volume.dims[2] == depth) return false;
+  if (planes_in(candidate_.volume) == depth) return false;
   MT_TRY(read());
   return has_varied_run(candidate_, likeness);
 }

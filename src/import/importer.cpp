@@ -196,7 +196,7 @@ class Importer::Job {
   Result<Outcome> try_volume() {
     if (!opened_.source) return find_stored_with_consent(opened_.source.error());
     const Volume volume = (*opened_.source)->volume();
-    if (!item_.files.empty() && volume.dims[2] == 1)
+    if (!item_.files.empty() && planes_in(volume) == 1)
       return Outcome{.kind = Kind::ignored, .reason = {Code::invalid, "it is a single image"}};
     const auto doubt = std::ranges::find_if(volume.doubts, formats::says_incomplete);
     if (manner_.waits && doubt != volume.doubts.end())

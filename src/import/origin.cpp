@@ -206,8 +206,10 @@ Result<std::vector<std::uint32_t>> plane_crcs_of(Source& source, const std::stop
   const Dims dims = source.volume().dims;
   Bytes plane(voxel_bytes(source.volume().type) * dims[0] * dims[1]);
   std::vector<std::uint32_t> crcs;
-  for (std::uint32_t z = 0; z < dims[2]; ++z) {
+  for (std::uint64_t nth = 0; nth < planes_in(source.volume()); ++nth) {
     if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
+    const auto z = static_cast<std::uint32_t>(nth % dims[2]);
+    if (z == 0) MT_TRY(source.select_frame(source.volume().frame_at(nth / dims[2])));
     MT_TRY(source.read({{0, 0, z}, {dims[0], dims[1], 1}}, plane.span()));
     crcs.push_back(crc32(plane.view()));
   }
@@ -261,7 +263,7 @@ Result<std::optional<Attributes>> slices_give(const ScanInfo& scan, const std::s
   if (!part.source) return std::nullopt;
   Candidate earlier{.volume = (*part.source)->volume()};
   const Volume& volume = earlier.volume;
-  if (volume.dims != scan.volume.dims || volume.type != scan.volume.type ||
+  if (!same_size(volume, scan.volume) || volume.type != scan.volume.type ||
       volume.slope != scan.volume.slope || volume.intercept != scan.volume.intercept)
     return std::nullopt;
   earlier.plane_crcs = MT_TRY(plane_crcs_of(**part.source, stop));

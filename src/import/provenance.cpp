@@ -22,8 +22,10 @@ constexpr const char* kSigns = catalog::kImportSigns;  // SIGN.SECOND_SIGN.NAMED
 constexpr std::string_view kNone = "-";                // Stands for an empty part.
 
 std::string description_of(const Volume& volume) {
-  return mark_of(dump(Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
-                                   volume.spacing_mm, volume.labels, volume.inverted})));
+  Json facts = Json::array({volume.dims, volume.type, volume.slope, volume.intercept, volume.affine,
+                            volume.spacing_mm, volume.labels, volume.inverted});
+  if (volume.frames() > 1) facts.push_back({volume.time_points, volume.channels});
+  return mark_of(dump(facts));
 }
 
 std::string frame_of(const Volume& volume) {
@@ -81,17 +83,19 @@ class Comparison {
   [[nodiscard]] Relation relation() const {
     const bool related = same_files() || has(was_.first) || has(was_.last) || lies_inside() || extends_it();
     const bool same_shape =
-        candidate_.volume.dims == scan_.volume.dims && candidate_.volume.type == scan_.volume.type;
+        same_size(candidate_.volume, scan_.volume) && candidate_.volume.type == scan_.volume.type;
     if (!related && !(same_shape && agree_on("study_uid") && agree_on("series_uid"))) return Relation::other;
     const bool same_options = was_.description == now_.description && was_.arrangement == now_.arrangement;
-    if (!strict_ && same_files() && (candidate_.plain || same_options)) return Relation::same;
+    // Ids and stamps are the same for the first time point or channel as for all.
+    const bool more_frames = candidate_.volume.frames() > scan_.volume.frames();
+    if (!strict_ && same_files() && !more_frames && (candidate_.plain || same_options)) return Relation::same;
     if (candidate_.plane_crcs.empty()) return Relation::unread;
 
     const bool same_voxels = same_shape && candidate_.crc() == scan_.voxels_crc32;
     if (same_voxels && is_anothers()) return Relation::other_patient;
     if (same_voxels && same_geometry()) return same_attributes() ? Relation::same : Relation::redescribed;
     if (!related) return Relation::other;
-    if (same_files()) return Relation::read_otherwise;
+    if (same_files() && !(more_frames && has_its_planes())) return Relation::read_otherwise;
     if (same_voxels) return unless_corrected(Relation::redescribed);
     return of_other_voxels();
   }
@@ -113,6 +117,7 @@ class Comparison {
     if (lies_inside()) return Relation::lacking;
     if (!has(was_.first)) return now_.last == was_.last ? Relation::lacking : Relation::overlapping;
     if (!has(was_.last)) return now_.first == was_.first ? Relation::lacking : Relation::overlapping;
+    if (candidate_.volume.frames() < scan_.volume.frames()) return Relation::lacking;
     if (now_.slices > 0 && (now_.slices < was_.slices || candidate_.volume.dims[2] < scan_.volume.dims[2]))
       return Relation::lacking;
     return Relation::changed;
@@ -141,7 +146,7 @@ class Comparison {
   // A folder on another disk shares no mark with the scan, but may have its slices and more.
   [[nodiscard]] bool extends_it() const {
     return std::ranges::count(candidate_.signs, was_.sign) > 0 &&
-           candidate_.volume.dims[2] > scan_.volume.dims[2] &&
+           planes_in(candidate_.volume) > planes_in(scan_.volume) &&
            (candidate_.plane_crcs.empty() || has_its_planes());
   }
 
@@ -216,7 +221,9 @@ class Comparison {
   // Whether a run of the planes has the scan's checksum. Blank planes say nothing of whose they are.
   [[nodiscard]] bool has_its_planes() const {
     const Volume& volume = candidate_.volume;
-    const auto [width, height, depth] = scan_.volume.dims;
+    const std::uint32_t width = scan_.volume.dims[0];
+    const std::uint32_t height = scan_.volume.dims[1];
+    const std::uint64_t depth = planes_in(scan_.volume);
     if (volume.type != scan_.volume.type || volume.dims[0] != width || volume.dims[1] != height) return false;
     const std::vector<std::uint32_t> crcs = candidate_.crcs_of_runs(depth);
     for (std::size_t z = 0; z < crcs.size(); ++z) {

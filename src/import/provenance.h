@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/frame_info.h"
 #include "microtome/scan.h"
 
 namespace microtome::import {
@@ -84,7 +85,7 @@ struct Candidate {
   std::vector<std::string> signs{};  // Those that Provenance::sign may have been before it grew.
   std::string within_file{};         // What Home::file stands for beside the file itself.
 
-  // These two are empty until its voxels have been read.
+  // These two are empty until its voxels have been read. The planes are in raw order, frame after frame.
   std::vector<std::uint32_t> plane_crcs{};
   std::set<std::string> earlier_stamps{};  // What Provenance::stamp was before its latest files arrived.
   bool restated = false;                   // Its earlier files may state other attributes now.

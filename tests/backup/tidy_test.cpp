@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/files.h"
+
 namespace microtome::backup {
 namespace {
 
@@ -29,6 +31,13 @@ struct Tidy : testing::Test {
 TEST_F(Tidy, AbsenceFromAListingThatMissesNamesProvesNothing) {
   EXPECT_FALSE(prunes(2, catalog::NameHistory{{}, 2, false}));
   EXPECT_TRUE(prunes(2, catalog::NameHistory{{}, 2, true}));
+}
+
+TEST_F(Tidy, AnEarlierReleaseCannotReadADisplacedScanThatHasFrames) {
+  scan.volume.time_points = 3;
+  ASSERT_TRUE(folder.write({.name = scan.name, .displaced = {scan}}));
+  EXPECT_TRUE(read_file(record_in(folder.home_of(scan.name))).value().contains("uint16 in frames"));
+  EXPECT_EQ(Folder::read(folder.home_of(scan.name)).value().displaced.at(0).volume.time_points, 3);
 }
 
 TEST_F(Tidy, AHigherNumberEndsOnlyAVersionThatTheClusterHad) {

@@ -277,7 +277,9 @@ TEST_F(TiffAgreement, ADescriptionAtTheEndMayNotBeCutOrBlank) {
     for (std::size_t lost = 1; lost <= text.size() + 1; ++lost) {
       const std::string start = file.substr(0, file.size() - lost);
       ASSERT_TRUE(refused(put("a.tif", start), {"truncated"})) << lost;
-      ASSERT_FALSE(try_load(put("a.tif", start + std::string(lost, '\0')))) << lost;
+      const Result<Loaded> blanked = try_load(put("a.tif", start + std::string(lost, '\0')));
+      ASSERT_TRUE(!blanked || (blanked->volume.channels == 2 && blanked->volume.dims[2] == 2)) << lost;
+      ASSERT_TRUE(!blanked || blanked->real() == loaded(put("whole.tif", file)).real()) << lost;
     }
   }
 }
@@ -419,7 +421,7 @@ TEST_F(TiffAgreement, OmeCountsThumbnailsAmongItsPages) {
   EXPECT_EQ(loaded(path, {.series = "3"}).real(), counting(12, 30));
   EXPECT_TRUE(refused(path, {"thumbnail"}, {.series = "1"}));
   file(5, 0, image(0, "", 1) + image(1, "SizeZ='2' SizeC='2'", 4));
-  EXPECT_TRUE(refused(path, {"2 channels"}));
+  EXPECT_TRUE(has_frames(path, 1, 2));
   EXPECT_EQ(loaded(path, {.channel = 1}).real(), counting(12, 18));
   // No writer means a thumbnail to be one slice of a stack, so this one did not count it.
   EXPECT_EQ(loaded(file(3, 1, image(0, "SizeZ='2'", 2))).real(),
@@ -455,7 +457,7 @@ TEST_F(TiffAgreement, StatedAxesAreNotIgnored) {
   EXPECT_EQ(loaded(folder / "b.tif").real(), (Values{0, 2, 1, 3, 4, 6, 5, 7}));
   EXPECT_TRUE(refused(file(R"({"shape": [4, 2, 2], "axes": "ZCYX"})"), {"--depth files"}));
   EXPECT_TRUE(refused(file(R"({"shape": [2, 2, 2,)"), {"damaged"}));
-  EXPECT_TRUE(refused(file("shape=(2,2,2,2)"), {"2 time points"}));
+  EXPECT_TRUE(has_frames(file("shape=(2,2,2,2)"), 2, 1));
   EXPECT_TRUE(refused(file("<Channels>4</Channels>"), {"--depth files"}));
   EXPECT_TRUE(mentions(describe(loaded(file("<Zoom>4</Zoom>")).volume), {"no known kind"}));
 }
@@ -475,9 +477,11 @@ class TiffNames : public FolderTest {
 TEST_F(TiffNames, ChannelsAreNotDepthWhereverTheirNumberStands) {
   for (const char* names :
        {"s0_ch0 s1_ch1 s2_ch0 s3_ch1", "s0_ch0 s1_ch0 s2_ch1 s3_ch1", "ch0_s0 ch1_s1 ch0_s2 ch1_s3",
-        "s0_488nm s1_561nm s2_488nm s3_561nm", "t0_s0 t0_s1 t1_s2 t1_s3", "ch0 ch1 ch2"}) {
-    EXPECT_TRUE(refused(slices(names), {"each channel or time point in its own folder"})) << names;
+        "s0_488nm s1_561nm s2_488nm s3_561nm", "t0_s0 t0_s1 t1_s2 t1_s3"}) {
+    const bool timed = names[0] == 't';
+    EXPECT_TRUE(has_frames(slices(names), timed ? 2 : 1, timed ? 1 : 2)) << names;
   }
+  EXPECT_TRUE(refused(slices("ch0 ch1 ch2"), {"3 channels", "--depth none"}));
 }
 
 TEST_F(TiffNames, DecimalsAndTimeStampsAreNoGaps) {

@@ -144,7 +144,7 @@ TEST_F(DicomMeaningTest, ReadsTheDimensionsOfNuclearMedicine) {
                     .sequence(0x0054'0022, {Dicom().at("1\\2\\3").text(0x0020'0037, "DS", R"(1\0\0\0\1\0)")})
                     .words(0x0054'0070, {1, 1, 2, 2})
                     .words(0x0054'0080, {1, 2, 1, 2});
-  EXPECT_TRUE(refused(add(image), {"2 time points"}));
+  EXPECT_TRUE(has_frames(add(image), 2, 1));
   const Loaded scan = alone(image, {.time = 1});
   EXPECT_EQ(scan.real(), counting(12, 12));
   EXPECT_TRUE(near(scan.lattice().point_mm({0, 0, 1}), {1, 2, -1}));

@@ -138,7 +138,7 @@ TEST_F(DicomTest, ReadsSharedAndPerFrameGroupsAndThenSorts) {
 
 TEST_F(DicomTest, DoesNotTakeTimePointsForDepth) {
   for (const int i : {3, 0, 5, 2, 1, 4}) add(Dicom::slice(i % 2, 6 * i).instance(i));
-  EXPECT_TRUE(refused(folder, {"3 time points", "--time 0 to 2"}));
+  EXPECT_TRUE(has_frames(folder, 3, 1));
   EXPECT_EQ(loaded(folder, {.time = 1}).real(), counting(12, 12));
   remove(folder / "f0");
   EXPECT_TRUE(refused(folder, {"repeated or missing"}, {.time = 1}));

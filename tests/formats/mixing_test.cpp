@@ -89,6 +89,16 @@ TEST_F(MixingTest, NdTiffsPagesGoWhereItsIndexSays) {
   }
 }
 
+TEST_F(MixingTest, AnNdTiffIsOneScanWithItsChannelsNames) {
+  std::vector<Taken> run = shuffled_run();
+  std::ranges::sort(run, {}, &Taken::first);
+  for (Taken& page : run) page.axes["channel"] = page.axes["channel"] == 0 ? "GFP" : "DAPI";
+  write_run(run);
+  EXPECT_TRUE(has_frames(folder, 2, 2));
+  EXPECT_EQ(loaded(folder).real(), counting(72));
+  EXPECT_EQ(loaded(folder).volume.channel_info.at(1).name, "DAPI");
+}
+
 TEST_F(MixingTest, NdTiffsPositionsAreSeries) {
   std::vector<Taken> run = shuffled_run({{"position", "A1"}});
   std::ranges::copy(shuffled_run({{"position", "B1"}}, 100), std::back_inserter(run));
@@ -116,6 +126,37 @@ TEST_F(MixingTest, AnNdTiffThatLacksAPartIsRefused) {
 TEST_F(MixingTest, MicroManagersNotesPlacePagesThatNothingElseDescribes) {
   write_pages("a.tif", shuffled_run(), 54773648);
   EXPECT_EQ(loaded(folder / "a.tif", {.time = 1, .channel = 0}).real(), counting(18, 36));
+}
+
+TEST_F(MixingTest, AnOmeRunThatWasStoppedEarlyGivesItsWholeVolumes) {
+  const auto run = [&](int first_z) {
+    std::string xml = R"(<OME xmlns="http://www.openmicroscopy.org/Schemas/OME/2016-06"><Image>)"
+                      R"(<Pixels DimensionOrder="XYZCT" SizeX="3" SizeY="2" SizeZ="2" SizeC="1" SizeT="4">)";
+    for (int i = 0; i < 5; ++i)
+      xml += fmt::format(R"(<TiffData IFD="{}" FirstZ="{}" FirstT="{}"/>)", i, first_z + (i % 2), i / 2);
+    return write_tiff(folder / "a.tif", 5, 0, xml + "</Pixels></Image></OME>");
+  };
+  EXPECT_EQ(loaded(run(0), {.time = 1}).real(), counting(12, 12));
+  EXPECT_TRUE(refused(run(0), {"slice 1 of time point 2", "--time"}));
+  EXPECT_TRUE(refused(run(1), {"has pages for 5"}, {.time = 1}));
+}
+
+TEST_F(MixingTest, TilesThatAreLeftOutAreBlankOnRequest) {
+  const Path path = folder / "a.tif";
+  TIFF* tiff = TIFFOpen(path.c_str(), "w");
+  for (const auto& [tag, value] : {std::pair(TIFFTAG_IMAGEWIDTH, 16),
+                                   {TIFFTAG_IMAGELENGTH, 32},
+                                   {TIFFTAG_TILEWIDTH, 16},
+                                   {TIFFTAG_TILELENGTH, 16},
+                                   {TIFFTAG_BITSPERSAMPLE, 16},
+                                   {TIFFTAG_PHOTOMETRIC, 1}})
+    TIFFSetField(tiff, tag, value);
+  TIFFWriteEncodedTile(tiff, 1, counting<std::uint16_t>(256, 1).data(), 512);
+  TIFFClose(tiff);
+  EXPECT_TRUE(refused(path, {"leaves out", "--absent-is-blank"}));
+  Values wanted(256);
+  std::ranges::copy(counting(256, 1), std::back_inserter(wanted));
+  EXPECT_EQ(loaded(path, {.absent_is_blank = true}).real(), wanted);
 }
 
 TEST_F(MixingTest, EnergiesAreVolumesOfTheirOwn) {

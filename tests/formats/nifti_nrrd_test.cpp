@@ -77,7 +77,7 @@ TEST_F(NiftiTest, DoesNotTakeTimeForDepth) {
   header.dim[0] = 4;
   header.dim[4] = 2;
   const Path path = put("a.nii.gz", gzipped(nifti_file(header, packed(counting<std::int16_t>(24)))));
-  EXPECT_TRUE(refused(path, {"--time 0 to 1"}));
+  EXPECT_TRUE(has_frames(path, 2, 1));
   EXPECT_EQ(loaded(path, {.time = 1}).real(), counting(12, 12));
 }
 

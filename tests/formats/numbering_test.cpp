@@ -125,7 +125,15 @@ TEST_P(Numbering, SeveralVolumesAreNeverStacked) {
       const int count = !runs_on ? z : in_turn ? (z * volumes) + volume : i;
       return fmt::format(fmt::runtime(name), count, volume, 405 + (78 * volume), volume / 2, volume % 2);
     };
-    ASSERT_TRUE(refused(slices(volumes * depth, named), {})) << name;
+    const int times = name.contains("t{1:03}") ? volumes : 1;
+    const int channels = name.contains("_ch{1}") || name.contains("{2}nm") ? volumes : 1;
+    slices(volumes * depth, named);
+    if (times * channels > 1) {
+      ASSERT_TRUE(has_frames(folder, times, channels)) << name;
+      ASSERT_EQ(loaded(folder).real(), counting(6UZ * volumes * depth)) << name;
+      continue;
+    }
+    ASSERT_TRUE(refused(folder, {})) << name;
     ASSERT_TRUE(settled(depth, "--series", {.series = named(0) + GetParam()}) ||
                 settled(depth, "--channel", {.channel = 0}) || settled(depth, "--time", {.time = 0}))
         << name << ": " << try_load(folder).error().message;

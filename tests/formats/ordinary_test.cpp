@@ -84,7 +84,7 @@ TEST_F(OrdinaryTest, NamesMayHaveDecimalsTimeStampsAndChannels) {
   EXPECT_TRUE(refused(slices({"a0_1500", "a1_1508", "a3_1522"}), {"slice 2 is missing"}));
   EXPECT_TRUE(refused(slices({"1_z1", "2_z2", "3_z4"}), {"slice 3 is missing"}));
   const Path mixed = slices({"t0_c1_z0", "t0_c1_z1", "t0_c2_z0", "t0_c2_z1", "t1_c1_z0", "t1_c1_z1"});
-  EXPECT_TRUE(refused(mixed, {"2 channels"}, {.time = 0}));
+  EXPECT_TRUE(has_frames(mixed, 1, 2, {.time = 0}));
   EXPECT_EQ(loaded(mixed, {.time = 0, .channel = 1}).real(), counting(12, 12));
   EXPECT_TRUE(refused(mixed, {"no slice"}, {.time = 1, .channel = 1}));
 }

@@ -68,7 +68,7 @@ TEST_F(SoundFiles, TifffilesAxesNeedNotMatchItsShape) {
     EXPECT_TRUE(mentions(describe(scan.volume), {"but its shape has"}));
   }
   EXPECT_TRUE(refused(file("4,2,3", "TZCYX"), {"--depth files"}));
-  EXPECT_TRUE(refused(file("2,2,2,3", "CYX"), {"2 channels"}));
+  EXPECT_TRUE(has_frames(file("2,2,2,3", "CYX"), 1, 2));
 }
 
 TEST_F(SoundFiles, SlicesMayBeNamedAfterTheirOneChannel) {
@@ -76,8 +76,7 @@ TEST_F(SoundFiles, SlicesMayBeNamedAfterTheirOneChannel) {
             counting(72));
   EXPECT_TRUE(mentions(describe(loaded(folder).volume), {"taken for depth"}));
   EXPECT_EQ(loaded(slices(4, [](int z) { return fmt::format("a_ch1.{:04}", z); })).real(), counting(24));
-  EXPECT_TRUE(
-      refused(slices(20, [](int z) { return fmt::format("ch{}.{}", z / 10, z % 10); }), {"each channel"}));
+  EXPECT_TRUE(has_frames(slices(20, [](int z) { return fmt::format("ch{}.{}", z / 10, z % 10); }), 1, 2));
 }
 
 TEST_F(SoundFiles, ACountMayFollowAZeroAndAPoint) {
@@ -99,7 +98,7 @@ TEST_F(SoundFiles, TheHourOfATimeStampIsNoTimePoint) {
   for (const char* name : {"20240305t{1}_{0}", "2024-03-05t{1:02}_{0:02}", "20240305_t10{1}_{0}", "z{0}t5{1}",
                            "20240305T1058_t{1}_{0}"}) {
     const auto timed = [&](int z) { return fmt::format(fmt::runtime(name), z, 1 + (z / 6)); };
-    EXPECT_TRUE(refused(slices(12, timed), {"each channel or time point"})) << name;
+    EXPECT_TRUE(has_frames(slices(12, timed), 2, 1)) << name;
   }
 }
 
@@ -114,7 +113,7 @@ TEST_F(SoundFiles, APointMayStandBetweenTwoNumbers) {
       refused(slices(3, [](int z) { return std::array{"z0.5", "z0.8", "z1.2"}[z]; }), {"is missing"}));
   for (const char* name : {"t{1}.{0}", "ch{1}.{0}", "ch{1}.{0:03}", "c{1}.{2:03}"}) {
     const auto named = [&](int z) { return fmt::format(fmt::runtime(name), z % 10, z / 10, z); };
-    EXPECT_TRUE(refused(slices(80, named), {"each channel or time point"})) << name;
+    EXPECT_TRUE(has_frames(slices(80, named), name[0] == 't' ? 8 : 1, name[0] == 'c' ? 8 : 1)) << name;
   }
 }
 
@@ -280,8 +279,8 @@ TEST_F(SoundFiles, AMeasurementInANameMayComeRoundAgain) {
             counting(36));
   EXPECT_TRUE(mentions(describe(loaded(folder).volume), {"several numbers"}));
   EXPECT_TRUE(refused(slices(6, [](int z) { return fmt::format("s{}_{}", z, z % 2); }), {"each channel"}));
-  EXPECT_TRUE(refused(slices(4, [](int z) { return fmt::format("s{}_{}nm", z, z < 2 ? 488 : 561); }),
-                      {"each channel"}));
+  EXPECT_TRUE(
+      has_frames(slices(4, [](int z) { return fmt::format("s{}_{}nm", z, z < 2 ? 488 : 561); }), 1, 2));
 }
 
 TEST_F(SoundFiles, APhaseInPercentVariesWithTheHeartRate) {

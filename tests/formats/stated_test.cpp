@@ -31,7 +31,7 @@ TEST_F(StatedTest, LsmGivesItsTimeAndSpacing) {
   const std::string info =
       packed<std::int32_t>({0, 0, 3, 2, 2, 1, 2, 0, 0, 0}) + packed<double>({1e-3, 2e-3, 4e-3, 0, 0, 0, 0});
   const Path path = put("a.lsm", tiff_file(counting_strips(4), {tiff_bytes(34412, info)}));
-  EXPECT_TRUE(refused(path, {"2 time points"}));
+  EXPECT_TRUE(has_frames(path, 2, 1));
   EXPECT_EQ(loaded(path, {.time = 1}).real(), counting(12, 12));
   EXPECT_EQ(loaded(path, {.time = 1}).volume.spacing_mm, (Vec3{1, 2, 4}));
   EXPECT_TRUE(refused(put("a.lsm", tiff_file(counting_strips(8), {tiff_bytes(34412, info)})),
@@ -57,7 +57,7 @@ TEST_F(StatedTest, ScanImageAndFluoViewInterleaveChannels) {
   header.resize(1284);
   for (const TiffTag& tag : {settings, tiff_bytes(34361, header)}) {
     const Path path = put("a.tif", tiff_file(counting_strips(4), {tag}));
-    EXPECT_TRUE(refused(path, {"2 channels"}));
+    EXPECT_TRUE(has_frames(path, 1, 2));
     EXPECT_EQ(loaded(path, {.channel = 1}).real(), (Values{6, 7, 8, 9, 10, 11, 18, 19, 20, 21, 22, 23}));
   }
 }

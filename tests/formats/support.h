@@ -43,11 +43,14 @@ inline Result<Loaded> try_load(const Path& path, const OpenOptions& options = {}
   const auto source = MT_TRY(open_source(path, options));
   Loaded loaded{source->volume()};
   const auto [x, y, depth] = loaded.volume.dims;
-  for (std::uint32_t z = 0; z < depth; z += 2) {
-    const Box box{{0, 0, z}, {x, y, std::min(2U, depth - z)}};
-    Bytes planes(box.voxels() * voxel_bytes(loaded.volume.type));
-    MT_TRY(source->read(box, planes.span()));
-    loaded.voxels += text_of(planes.view());
+  for (std::uint32_t frame = 0; frame < loaded.volume.frames(); ++frame) {
+    MT_TRY(source->select_frame(loaded.volume.frame_at(frame)));
+    for (std::uint32_t z = 0; z < depth; z += 2) {
+      const Box box{{0, 0, z}, {x, y, std::min(2U, depth - z)}};
+      Bytes planes(box.voxels() * voxel_bytes(loaded.volume.type));
+      MT_TRY(source->read(box, planes.span()));
+      loaded.voxels += text_of(planes.view());
+    }
   }
   MT_TRY(source->finish());
   loaded.volume = source->volume();
@@ -78,6 +81,21 @@ inline testing::AssertionResult refused(const Path& path, std::initializer_list<
   if (result) return testing::AssertionFailure() << "accepted as\n" << describe(result->volume);
   EXPECT_EQ(result.error().code, Code::invalid);
   return mentions(result.error().message, parts);
+}
+
+// The input has so many frames, and each has the real values that it has when it is picked.
+inline testing::AssertionResult has_frames(const Path& path, std::uint32_t time_points,
+                                           std::uint32_t channels, OpenOptions options = {}) {
+  const Loaded whole = loaded(path, options);
+  if (whole.volume.time_points != time_points || whole.volume.channels != channels)
+    return testing::AssertionFailure() << "read as\n" << describe(whole.volume);
+  Values picked;
+  for (std::uint32_t frame = 0; frame < whole.volume.frames(); ++frame) {
+    if (time_points > 1) options.time = frame / channels;
+    if (channels > 1) options.channel = frame % channels;
+    std::ranges::copy(loaded(path, options).real(), std::back_inserter(picked));
+  }
+  return testing::AssertionResult(picked == whole.real()) << "its frames differ from those that are picked";
 }
 
 inline testing::AssertionResult near(const Vec3& a, const Vec3& b, double tolerance = 1e-5) {

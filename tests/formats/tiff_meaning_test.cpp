@@ -111,7 +111,7 @@ TEST_F(TiffMeaning, ABitmapsFourthByteMustBeConstant) {
 TEST_F(TiffMeaning, EachSlicesFileMayHoldItsChannels) {
   for (int z = 0; z < 3; ++z)
     write_tiff(folder / fmt::format("z{}.tif", z), 2, 6 * z, "ImageJ=1.54\nimages=2\nchannels=2\n");
-  EXPECT_TRUE(refused(folder, {"2 channels"}));
+  EXPECT_TRUE(has_frames(folder, 1, 2));
   EXPECT_EQ(loaded(folder, {.channel = 1}).real(), counting(18, 6));
 }
 

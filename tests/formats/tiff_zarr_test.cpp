@@ -24,7 +24,7 @@ TEST_F(TiffTest, DoesNotMixChannelsOrSeriesInAFolder) {
   EXPECT_EQ(loaded(folder, {.series = "b0.tif"}).real(), counting(12, 12));
   create_directory(folder / "two");
   for (int i = 0; i < 4; ++i) write_tiff(folder / fmt::format("two/z{}_c{}.tif", i / 2, i % 2), 1);
-  EXPECT_TRUE(refused(folder / "two", {"channel"}));
+  EXPECT_TRUE(has_frames(folder / "two", 1, 2));
 }
 
 TEST_F(TiffTest, HonoursTheImageCountOfImageJ) {
@@ -38,7 +38,7 @@ TEST_F(TiffTest, ReadsTheAxesSpacingAndCalibrationOfImageJ) {
   const Path path = write_tiff(folder / "a.tif", 4, 0,
                                "ImageJ=1.54\nimages=4\nslices=2\nframes=2\nunit=\\u00B5m\nspacing=3\n"
                                "cf=0\nc0=-32768.0\nc1=1.0\n");
-  EXPECT_TRUE(refused(path, {"--time"}));
+  EXPECT_TRUE(has_frames(path, 2, 1));
   const Loaded scan = loaded(path, {.time = 1});
   EXPECT_EQ(scan.real(), counting(12, 12 - 32768));
   EXPECT_TRUE(near(scan.volume.spacing_mm.value(), {0.0005, 0.00025, 0.003}, 1e-12));

@@ -108,7 +108,7 @@ TEST(Wanted, KeepsEveryBitOfItsNumbers) {
   EXPECT_EQ(parsed.request.origin, origin);
   EXPECT_EQ(parsed.request.level, kAutoLevel);
   for (const Json& change :
-       {Json{{"pane", 32}}, Json{{"id", -1}}, Json{{"u", nullptr}}, Json{{"scan", "a/b"}}, Json{{"mm", true}},
+       {Json{{"pane", 80}}, Json{{"id", -1}}, Json{{"u", nullptr}}, Json{{"scan", "a/b"}}, Json{{"mm", true}},
         Json{{"viewport", {1.5, 2}}}, Json{{"level", "1auto"}}}) {
     Json changed = message;
     changed.update(change);

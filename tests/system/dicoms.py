@@ -61,3 +61,17 @@ def write_series(folder, series, volume=None, planes=None, more=None):
         content = file_start(f"2.25.7.{series}.{z}") + data_set(volume[z], series, z, more)
         (folder / f"{series}-{z}.dcm").write_bytes(content)
     return volume
+
+
+def write_phases(folder, series, volumes):
+    """Writes a gated series, whose phases are 100 ms apart."""
+    folder.mkdir(parents=True, exist_ok=True)
+    for number, (phase, z) in enumerate(np.ndindex(volumes.shape[:2]), 1):
+        uid = f"2.25.7.{series}.{number}"
+        more = {
+            0x00080018: ("UI", uid),
+            0x00181060: ("DS", str(100 * phase)),
+            0x00200013: ("IS", str(number)),
+        }
+        content = file_start(uid) + data_set(volumes[phase, z], series, z, more)
+        (folder / f"{series}-{number}.dcm").write_bytes(content)

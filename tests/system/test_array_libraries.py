@@ -62,13 +62,32 @@ def test_hdf5_and_zarr_name_their_axes(client, tmp_path):
 
 def test_colour_may_be_any_axis(client):
     colours = np.stack([ZYX, ZYX // 2, ZYX // 3], -1)
-    assert np.array_equal(client.ingest("colours", Named(colours.T, dims=tuple("cxyz")))[...], colours)
+    assert np.array_equal(client.ingest("colours", Named(colours.T, dims=("rgb", *"xyz")))[...], colours)
 
 
 @pytest.mark.parametrize("names", [("time", "y", "x"), ("y", "x", "channel"), ("energy", "y", "x"), "zyy"])
 def test_no_other_axis_is_taken_for_depth(client, names):
     with pytest.raises(mt.InvalidError, match="name"):
         client.ingest("flat", Named(ZYX, dims=tuple(names)))
+
+
+def test_named_time_points_and_channels_are_frames(client):
+    frames = np.arange(1, 7, dtype="u1").reshape(2, 3, 1, 1, 1) ^ ZYX
+    scan = client.ingest(
+        "frames", Named(frames.transpose(4, 3, 1, 2, 0), dims=("x", "y", "channel", "z", "time"))
+    )
+    assert np.array_equal(scan[...], frames)
+
+
+def test_a_change_in_a_later_frame_is_refused(client):
+    class Changing(Named):
+        def __getitem__(self, box):
+            piece = self.voxels[box].copy()
+            self.voxels[1] += box[0].start == 2
+            return piece
+
+    with pytest.raises(mt.InvalidError, match="changed while"):
+        client.ingest("changing", Changing(np.stack([ZYX] * 3), dims=tuple("tzyx")))
 
 
 def test_dask_hides_no_missing_source(client, tmp_path):

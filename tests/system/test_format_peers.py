@@ -12,6 +12,7 @@ from scans import ingest_array
 
 PEER_PYTHON = os.environ.get("MICROTOME_PEER_PYTHON")
 PEERS = Path(__file__).parents[1] / "formats/peers.py"
+FRAME_PEERS = PEERS.with_name("frame_peers.py")
 
 pytestmark = pytest.mark.skipif(
     not PEER_PYTHON,
@@ -19,8 +20,8 @@ pytestmark = pytest.mark.skipif(
 )
 
 
-def run_peer(action, folder):
-    subprocess.run([PEER_PYTHON, PEERS, action], cwd=folder, check=True)
+def run_peer(action, folder, script=PEERS):
+    subprocess.run([PEER_PYTHON, script, action], cwd=folder, check=True)
 
 
 @pytest.fixture(scope="module")
@@ -89,3 +90,32 @@ def test_nibabel_finds_a_sheared_box_in_its_place(cluster, written, tmp_path):
     box = np.load(tmp_path / "box.nii.npz")
     np.testing.assert_allclose(box["affine"][:, :3], affine[:, :3], atol=1e-6)
     np.testing.assert_allclose(box["affine"][:, 3], affine @ [3, 4, 1, 1], atol=1e-5)
+
+
+def test_time_points_and_channels_come_from_other_libraries_and_go_back(cluster, tmp_path):
+    run_peer("write", tmp_path, FRAME_PEERS)
+    for number, case in enumerate(json.loads((tmp_path / "cases.json").read_text())):
+        path, expected = tmp_path / case.pop("path"), np.load(tmp_path / f"{number}.npy")
+        info = cluster.json("ingest", path, "--name", f"frames-{path.name}")
+        assert (info["time_points"], info["channels"], *info["dims"][::-1]) == expected.shape, path
+        info |= {f"{key}s": [each[key] for each in info["channel_info"]] for key in ("name", "colour")}
+        assert {key: info[key] for key in case} == case, path
+        cluster("export", info["name"], "-o", tmp_path / "out.raw")
+        assert np.array_equal(np.fromfile(tmp_path / "out.raw", info["type"]), expected.ravel()), path
+
+    for ending in "nii.gz", "nrrd", "zarr":
+        cluster("export", "frames-v2.zarr", "-o", tmp_path / f"all.{ending}")
+    cluster("export", "frames-v2.zarr", "-o", tmp_path / "channel.nrrd", "--channel", 1)
+    run_peer("read", tmp_path, FRAME_PEERS)
+    found, voxels = np.load(tmp_path / "found.npz"), np.load(tmp_path / "0.npy")
+    for reader in "nifti", "nrrd", "zarr":
+        np.testing.assert_array_equal(found[reader], voxels, strict=True)
+    np.testing.assert_array_equal(found["itk"], voxels[:, 1])
+    assert [*found["steps"], *found["units"], *found["names"]] == [
+        0.25,
+        0.25,
+        "sec",
+        "second",
+        "DAPI",
+        "A & B",
+    ]

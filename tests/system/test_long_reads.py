@@ -104,6 +104,34 @@ def test_a_reduced_extent_that_cannot_be_made_again_is_reported_in_time(start_cl
         assert list(pool.map(spare_the_source, clients)) == [b"\1" * 15 * 31 * 62] * 2
 
 
+@pytest.mark.timed
+def test_a_loss_in_the_last_frame_is_reported_in_time(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1, gateway=True)
+    clients = clients_of(cluster)
+    scan = clients["direct"].ingest("scan", np.broadcast_to(np.uint8(1), (2048, 62, 62, 9)), axes="tzyx")
+    spoil(cluster, 2048 * 4 - 1)
+    seconds_to_fail(lambda: scan[-1, -1, -1, -1])  # So the holders know.
+    for node in range(NODES):
+        call(cluster, node, "disk.throttle", {"disk": 0, "latency_ms": 4, "serial": True})
+    for way, client in clients.items():
+        assert seconds_to_fail(client.export, "scan", tmp_path / "out.raw") < 2, way
+
+
+def test_a_lost_extent_of_a_later_frame_is_made_again_from_that_frame(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1, gateway=True)
+    clients = clients_of(cluster)
+    voxels = np.random.default_rng(1).integers(0, 256, (2, 9, 9, 93), "u1")
+    coarse = clients["direct"].ingest("scan", voxels, axes="tzyx").levels[1][...]
+    spoil(cluster, 2 * (3 + 2) - 1)
+    for node in range(NODES):
+        call(cluster, node, "cache.drop", {})
+    with pytest.raises(mt.UnavailableError):
+        clients["direct"].open("scan").levels[1][1]
+    for client in clients.values():
+        client.export("scan", tmp_path / "out.raw", level=1)
+        assert (tmp_path / "out.raw").read_bytes() == coarse.tobytes()
+
+
 @pytest.mark.xfail(reason="only a read shows rot", raises=subprocess.TimeoutExpired, strict=True)
 def test_rot_that_no_holder_has_read_is_reported_in_time(start_cluster, tmp_path):
     first_scrub = time.monotonic() + 30

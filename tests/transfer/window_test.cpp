@@ -51,7 +51,7 @@ TEST(Window, LeavesOutHalfAPercentHoweverItsSamplesAreThinnedAndMerged) {
         catalog::VoxelSummary more{.samples = {0, 4e9, kCount / parts}};
         for (std::uint32_t k = part; k < kCount; k += parts) more.samples.values.push_back(k * 7919 % kCount);
         add_summary(sum, more);
-        drop_needless_samples(volume, sum.samples);
+        drop_needless_samples(volume, sum);
         EXPECT_LT(sum.samples.values.size(), 3000);
       }
       return window_of(volume, sum.samples).width;

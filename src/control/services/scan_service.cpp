@@ -29,6 +29,18 @@ constexpr Duration kLocateTime = 5s;
 constexpr std::uint64_t kReadsPerNode = 16;   // For each copy. A busy disk serves them well within that time.
 constexpr Duration kSharingPatience = 300ms;  // The most that an open waits for another of the same name.
 
+bool reads_frames(const Json& request) { return request.value("format_level", 1) >= 2; }
+
+// An earlier client would take a frame's size for the scan's. It must still see the name, or a backup would
+// take the scan for removed.
+Json listed(const catalog::ScanRecord& record, const Json& request) {
+  Json scan = description_of(record);
+  if (record.info.volume.frames() == 1 || reads_frames(request)) return scan;
+  scan["dims"] = Dims{};
+  scan["doubts"].push_back(catalog::frames_need_client(Code::invalid, record.info).error().message);
+  return scan;
+}
+
 using Records = SharedReads<Result<catalog::ScanRecord>>;
 
 Result<catalog::ScanRecord> current_record(const Context& context, const std::string& name) {
@@ -60,6 +72,10 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
   if (who.linked_version != 0 && who.linked_version != record.info.version)
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
                 dump(name));
+  // A client of release 0.7 that has an earlier version open drops it only after `not_found`.
+  if (record.info.volume.frames() > 1 && !reads_frames(in))
+    return catalog::frames_need_client(record.info.version > 1 ? Code::not_found : Code::invalid,
+                                       record.info);
   // The client asks this node for the roster next.
   const auto view = context.view.get();
   const auto known = [&](const auto& member) { return view->members.contains(member.node); };
@@ -104,7 +120,7 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
   const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
   const auto describe = [&](CommitRecord& commit, Json& scans) {
     if (!search.deleted && commit.record && selection.takes(*commit.record))
-      scans.push_back(description_of(*commit.record));
+      scans.push_back(listed(*commit.record, in));
     for (Deleted& old : commit.deleted) {
       if (!search.deleted) break;
       old.record.info.attributes = attributes_of(commit, old.record);
@@ -112,7 +128,7 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
       old.record.info.version = old.number();
       old.record.info.deleted_unix_ms = old.unix_ms;
       old.record.info.kept_until_unix_ms = old.unix_ms + keep_ms;
-      scans.push_back(description_of(old.record));
+      scans.push_back(listed(old.record, in));
     }
   };
   Json reply{{"scans", Json::array()}, {"more", listing.page.more}, {"mark", listing.mark}};

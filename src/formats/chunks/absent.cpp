@@ -9,6 +9,8 @@ namespace {
 
 // A grid of more chunks than this is taken for a wrong shape, and is not searched.
 constexpr std::uint64_t kMostChunks = 1U << 30;
+constexpr double kFewFrames = 4;
+constexpr std::uint64_t kMostProbes = 1U << 20;
 // A sound mask may graze the face of an absent chunk, but then it is twice as wide this many planes further
 // in.
 constexpr std::uint32_t kTaperPlanes = 3;
@@ -25,6 +27,14 @@ Result<> for_each_present(const View& view, const Dims& dims,
                           const std::function<Result<>(const Box&)>& visit) {
   const auto [first, last] = view.chunks_of({{}, dims});
   const Dims chunk = view.chunk_dims(dims);
+  // Listing the whole array for each of its frames would take quadratic time.
+  const Box whole{{}, dims};
+  if (view.array.values() > kFewFrames * static_cast<double>(whole.voxels()) &&
+      whole.voxels() / Box{{}, chunk}.voxels() <= kMostProbes) {
+    return for_each_box(whole, chunk, [&](const Box& box) -> Result<> {
+      return MT_TRY(view.array.has_chunk(view.chunks_of(box).first)) ? visit(box) : Result<>();
+    });
+  }
   return view.array.for_each_chunk([&](const Shape& position) {
     if (!std::ranges::equal(first, position, std::less_equal()) ||
         !std::ranges::equal(position, last, std::less_equal()))

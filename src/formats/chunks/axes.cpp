@@ -1,5 +1,7 @@
 #include "formats/chunks/axes.h"
 
+#include "formats/chunks/absent.h"
+#include "formats/frames.h"
 #include "formats/text.h"
 
 namespace microtome::formats::chunks {
@@ -70,11 +72,22 @@ Result<> Axes::set_space(const Path& folder, View& view, Volume& volume) const {
   return {};
 }
 
-Result<> Axes::set_corner(const Opening& opening, View& view, Volume& volume) const {
-  const Choice choice = MT_TRY(choose(opening, size('t'), view.axes[3] ? 1 : size('c'), volume));
-  for (const char letter : letters_)
-    view.corner.push_back(letter == 't' ? choice.time : letter == 'c' ? choice.channel : 0);
-  return {};
+Result<Reader> Axes::read(const Opening& opening, View view, Reader described,
+                          std::vector<Result<Array>> coarser, bool written_whole) const {
+  return open_frames(
+      opening,
+      [*this, view = std::move(view), described = std::move(described), coarser = std::move(coarser),
+       written_whole](const Opening& picked) -> Result<Reader> {
+        Reader reader = described;
+        View frame = view;
+        const FrameIndex first =
+            MT_TRY(choose(picked, size('t'), view.axes[3] ? 1 : size('c'), reader.volume));
+        for (const char letter : letters_)
+          frame.corner.push_back(letter == 't' ? first.time : letter == 'c' ? first.channel : 0);
+        MT_TRY(check_chunks(picked, frame, coarser, written_whole, reader.volume));
+        MT_TRY(read_view(picked, std::move(frame), reader));
+        return reader;
+      });
 }
 
 }  // namespace microtome::formats::chunks

@@ -21,8 +21,10 @@ class Axes {
 
   // Sets the view's three axes of space, and the volume's size.
   Result<> set_space(const Path& folder, View& view, Volume& volume) const;
-  // Sets the view's time point, and its channel unless it has colours.
-  Result<> set_corner(const Opening& opening, View& view, Volume& volume) const;
+  // Reads the time points that the options take, and likewise the channels unless the view has colours. The
+  // last two arguments are as in `check_chunks`.
+  [[nodiscard]] Result<Reader> read(const Opening& opening, View view, Reader described,
+                                    std::vector<Result<Array>> coarser, bool written_whole = false) const;
 
  private:
   std::string letters_;

@@ -234,17 +234,20 @@ void exchange_time_and_depth(Stack& stack) {
   stack.positions = std::move(depths);
 }
 
-Result<std::vector<Frame>> choose_moment(const Opening& opening, Stack stack, Volume& volume) {
+// The slices of the time points that the options take, one time point after another.
+Result<std::vector<Frame>> choose_moments(const Opening& opening, Stack stack, Volume& volume) {
   MT_TRY(dicom::align_moments(opening, stack, volume));
   const std::int64_t times = std::ssize(stack.positions[0]);
   if (times == 1 && !is_placed(stack.first()) && opening.options.order == Order::falling)
     std::ranges::reverse(stack.positions);
   if (moves_depth(opening, times, 1)) exchange_time_and_depth(stack);
   volume.dims[2] = stack.positions.size();
-  const Choice choice = MT_TRY(choose(opening, std::ssize(stack.positions[0]), 1, volume));
+  const FrameIndex choice = MT_TRY(choose(opening, std::ssize(stack.positions[0]), 1, volume));
   std::vector<Frame> slices;
-  slices.reserve(stack.positions.size());
-  for (std::vector<Frame>& moments : stack.positions) slices.push_back(std::move(moments[choice.time]));
+  slices.reserve(stack.positions.size() * volume.time_points);
+  for (std::uint32_t time = choice.time; time < choice.time + volume.time_points; ++time) {
+    for (std::vector<Frame>& moments : stack.positions) slices.push_back(std::move(moments[time]));
+  }
   return slices;
 }
 
@@ -385,7 +388,8 @@ Result<> read_planes(const Opening& opening, Listing listing, std::vector<Frame>
     const std::scoped_lock lock(planes->mutex);
     return std::vector(planes->doubts.begin(), planes->doubts.end());
   };
-  return read_by_planes(opening, reader, scratch_bytes, std::bind_front(&Planes::read, planes));
+  return read_by_planes(opening, reader, scratch_bytes, std::bind_front(&Planes::read, planes),
+                        reader.volume.time_points);
 }
 
 }  // namespace
@@ -423,7 +427,7 @@ Result<Reader> open_dicom(const Opening& opening) {
     volume.doubts.push_back(fmt::format("files with no DICOM image were skipped: {}", contents.other_files));
   }
   reader.heeds_order = true;  // Where positions leave the option nothing to decide, they place each slice.
-  std::vector<Frame> slices = MT_TRY(choose_moment(opening, std::move(stacks[chosen]), volume));
+  std::vector<Frame> slices = MT_TRY(choose_moments(opening, std::move(stacks[chosen]), volume));
   stacks.clear();
   (void)tidy_heap();  // The ingest needs the memory that sorting took.
   MT_TRY(check_one_study(opening.path, slices, volume));
@@ -436,8 +440,8 @@ Result<Reader> open_dicom(const Opening& opening) {
   MT_TRY(apply_palette(opening, slices, reader));
   const dicom::Elements first = MT_TRY(dicom::read_elements(slices[0].path()));
   reader.attributes = MT_TRY(with_tags({}, attributes_of(first, opening.options.keep_patient)));
-  std::vector<PlaneMix> planes = MT_TRY(dicom::place_slices(opening, slices, volume));
-  volume.dims = MT_TRY(check_dims(opening.path, slices[0].size[0], slices[0].size[1], std::ssize(planes)));
+  std::vector<PlaneMix> planes = MT_TRY(dicom::place_time_points(opening, slices, volume));
+  if (opening.options.depth != DepthAxis::time) dicom::read_times(opening, slices, first, volume);
   MT_TRY(read_planes(opening, std::move(contents.listing), std::move(slices), std::move(planes), reader));
   return reader;
 }

@@ -42,4 +42,11 @@ struct PlaneMix {
 Result<std::vector<PlaneMix>> place_slices(const Opening& opening, const std::vector<Frame>& slices,
                                            Volume& volume);
 
+// These two take the slices of each of the volume's time points in turn. This does as `place_slices` for them
+// all, and sets the volume's dims.
+Result<std::vector<PlaneMix>> place_time_points(const Opening& opening, const std::vector<Frame>& slices,
+                                                Volume& volume);
+void read_times(const Opening& opening, const std::vector<Frame>& slices, const Elements& first_file,
+                Volume& volume);
+
 }  // namespace microtome::formats::dicom

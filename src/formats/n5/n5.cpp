@@ -1,7 +1,6 @@
 // An N5 container: which dataset is the image, and what its writers' conventions say of its axes.
 #include <ranges>
 
-#include "formats/chunks/absent.h"
 #include "formats/chunks/axes.h"
 #include "formats/n5/dataset.h"
 #include "formats/space.h"
@@ -240,10 +239,7 @@ Result<Reader> open_n5(const Opening& opening) try {
                           view.array.shape);
   MT_TRY(axes.set_space(dataset, view, volume));
   if (!axes.moved()) MT_TRY(read_geometry(opening, attributes, view, volume));
-  MT_TRY(axes.set_corner(opening, view, volume));
-  MT_TRY(chunks::check_chunks(opening, view, coarser_levels(dataset), false, volume));
-  MT_TRY(chunks::read_view(opening, std::move(view), reader));
-  return reader;
+  return axes.read(opening, std::move(view), std::move(reader), coarser_levels(dataset));
 } catch (const Json::exception& error) {
   return refuse(opening.path, "its N5 attributes are not valid: {}", error.what());
 } catch (const std::filesystem::filesystem_error& error) {

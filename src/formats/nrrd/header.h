@@ -11,12 +11,16 @@ namespace microtome::formats::nrrd {
 // NRRD has no field that says so.
 inline constexpr std::string_view kLabelsLine = "microtome_labels:=true";
 
+// Starts a line with the times, and the channels' names and colours, as the JSON of a volume.
+inline constexpr std::string_view kFramesKey = "microtome_frames:=";
+
 struct Header {
   Path path;
   // By name, in lower case and without spaces. Comments and key/value pairs, where names hide, are dropped.
   std::map<std::string, std::string, std::less<>> fields;
   std::vector<std::string> listed_files;  // The lines after "data file: LIST".
   bool labels = false;                    // A key of 3D Slicer's or MITK's says that it is a label map.
+  std::string frames;                     // What follows kFramesKey.
   std::uint64_t end = 0;                  // Where attached data starts.
 
   [[nodiscard]] std::string_view operator[](std::string_view name) const {

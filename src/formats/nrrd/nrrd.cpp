@@ -1,6 +1,8 @@
 // NRRD: the meaning of the header's axes, type and space.
 #include <numbers>
 
+#include "base/json.h"
+#include "formats/frames.h"
 #include "formats/nrrd/header.h"
 #include "formats/space.h"
 #include "formats/spacing.h"
@@ -117,6 +119,7 @@ Result<Axes> read_axes(const Header& header) {
     return refuse(path, "does not say which of its {} axes are space: add \"kinds\" to its header",
                   sizes.size());
   }
+  const std::vector<std::string_view> labels = strings_of(header["labels"]);  // As in 3D Slicer's sequences.
   Axes axes;
   for (std::size_t i = 0; i < sizes.size(); ++i) {
     if (sizes[i] < 1 || static_cast<std::uint64_t>(sizes[i]) > (1ULL << 56) / axes.numbers) {
@@ -125,7 +128,9 @@ Result<Axes> read_axes(const Header& header) {
     const Axis axis{i, sizes[i], axes.numbers, kinds.empty() ? "none" : lower(kinds[i]),
                     directions.empty() ? std::vector<double>() : directions[i]};
     axes.numbers *= sizes[i];
-    const Role role = role_of(axis, !directions.empty(), axes);
+    const Role role = i < labels.size() && labels[i] == "time" && axis.kind == "list"
+                          ? Role::time
+                          : role_of(axis, !directions.empty(), axes);
     std::optional<Axis>& other = role == Role::time ? axes.time : axes.channel;
     if (role == Role::space) {
       axes.space.push_back(axis);
@@ -246,6 +251,14 @@ Result<> read_geometry(const Opening& opening, const Header& header, const std::
   return check_size(opening, volume, has_units);
 }
 
+double time_step_s(const Header& header, const Axis& time) {
+  const bool directed = time.direction.size() == 4;
+  const std::vector<double> steps = directed ? time.direction : parse_numbers(header["spacings"]);
+  const std::vector<std::string_view> units = strings_of(header[directed ? "spaceunits" : "units"]);
+  const std::size_t at = directed ? 3 : time.number;
+  return at < steps.size() && at < units.size() ? steps[at] * seconds_in(units[at]) : NAN;
+}
+
 void read_values(const Header& header, Sample number, bool colour, Volume& volume) {
   volume.labels = header.labels;
   volume.unit = value_unit(trim(header["sampleunits"], "\" "));
@@ -293,6 +306,9 @@ Result<Reader> open_nrrd(const Opening& opening) {
   DenseAxes stored{{}, dense(time), colour ? DenseAxis{} : dense(channel)};
   std::ranges::transform(axes.space, stored.space.begin(), dense);
   const DenseLayout layout = MT_TRY(choose_layout(opening, stored, reader.volume));
+  if (opening.options.depth != DepthAxis::time) set_even_times(reader.volume, time_step_s(header, time));
+  if (const Result<Volume> own = decode<Volume>(parse_json(header.frames).value_or(Json())))
+    restore_frames(opening, *own, reader.volume);
   MT_TRY(nrrd::read_data(header, number, axes.numbers * width, layout, opening.watch, reader));
   if (colour && channel.size == 4) drop_alpha(opening.path, reader);
   return reader;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "formats/frames.h"
 #include "formats/numbering/neighbours.h"
 #include "formats/numbering/volumes.h"
 #include "formats/witness.h"
@@ -84,6 +85,36 @@ void watch_folder(const Opening& opening, const std::vector<Path>& listed, const
   };
 }
 
+void note_strays(std::size_t count, Volume& volume) {
+  if (count > 0) volume.doubts.push_back(fmt::format("files outside the numbering were skipped: {}", count));
+}
+
+Result<Reader> open_first_frame(const Opening& opening, const Table& all, const std::vector<Path>& listed,
+                                const Group& strays, Reader reader) {
+  OpenOptions options = opening.options;
+  const Table table = MT_TRY(numbering::keep_one_volume(opening, all, options, reader.volume));
+  const Volume by_names = reader.volume;
+  numbering::Stack stack = MT_TRY(numbering::put_in_order(opening, table, reader.volume));
+  note_strays(strays.size() - MT_TRY(numbering::settle_strays(opening, strays, table, stack)), reader.volume);
+  if (!options.resample) MT_TRY(numbering::check_complete(opening.path, listed, table, stack));
+  const auto open = named_as_tiff(all.names[0].path) ? open_tiff_stack : open_picture_stack;
+  Reader first =
+      MT_TRY(open({opening.path, options, opening.series, opening.watch}, stack, std::move(reader)));
+  if (by_names.frames() == 1) return first;
+  first.volume.source += " in each frame";
+  if (first.volume.dims[2] * first.volume.frames() == 1 &&
+      std::min(by_names.time_points, by_names.channels) == 1 && options.depth != DepthAxis::none) {
+    return refuse(
+        opening.path,
+        "names such as {} tell {} {} apart; if they are slices, give --depth files, and if not, --depth none",
+        all.names[0].path.filename().string(), by_names.frames(),
+        by_names.channels > 1 ? "channels" : "time points");
+  }
+  if (by_names.time_points > 1) first.volume.time_points = by_names.time_points;
+  if (by_names.channels > 1) first.volume.channels = by_names.channels;
+  return first;
+}
+
 Result<Reader> open_by_numbers(const Opening& opening) {
   const std::vector<Path> listed = MT_TRY(list_files(opening.path, Depth::folder_only));
   std::vector<Path> files = opening.options.files.empty() ? listed : opening.options.files;
@@ -94,28 +125,22 @@ Result<Reader> open_by_numbers(const Opening& opening) {
       *std::ranges::max_element(sorted.volumes, {}, [](const Table& t) { return t.names.size(); });
   MT_TRY(numbering::check_not_hexadecimal(opening.path, std::exchange(files, {}), largest.names));
   Table table = std::move(sorted.volumes[MT_TRY(choose_volume(opening, sorted))]);
-  OpenOptions options = opening.options;
+  const OpenOptions& options = opening.options;
   if (options.series.empty()) MT_TRY(numbering::check_subfolders(opening.path, table.names));
   Reader reader;
   watch_folder(opening, listed, table.names, reader);
-  const auto note_strays = [&](std::size_t count) {
-    if (count > 0)
-      reader.volume.doubts.push_back(fmt::format("files outside the numbering were skipped: {}", count));
-  };
   const Path first = table.names[0].path;
   if (is_ome_set(opening, paths_of(table.names)) || (named_as_tiff(first) && !is_series(table.names))) {
-    note_strays(sorted.strays.size());
+    note_strays(sorted.strays.size(), reader.volume);
     return open_tiff_file(opening, first, std::move(reader));
   }
   if (options.depth != DepthAxis::files)
     MT_TRY(numbering::check_not_projections(opening.path, listed, table.names));
-  table = MT_TRY(numbering::keep_one_volume(opening, std::move(table), options, reader.volume));
-  numbering::Stack stack = MT_TRY(numbering::put_in_order(opening, table, reader.volume));
-  note_strays(sorted.strays.size() - MT_TRY(numbering::settle_strays(opening, sorted.strays, table, stack)));
-  if (!options.resample) MT_TRY(numbering::check_complete(opening.path, listed, table, stack));
   reader.heeds_order = true;
-  const auto open = named_as_tiff(first) ? open_tiff_stack : open_picture_stack;
-  return open({opening.path, options, opening.series, opening.watch}, stack, std::move(reader));
+  return open_frames(opening, [table = std::move(table), listed, strays = std::move(sorted.strays),
+                               reader](const Opening& picked) {
+    return open_first_frame(picked, table, listed, strays, reader);
+  });
 }
 
 }  // namespace

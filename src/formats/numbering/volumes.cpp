@@ -105,13 +105,15 @@ struct Axis {
   Role role;
   DepthAxis as_depth;
   std::optional<std::uint32_t> OpenOptions::* choice;
+  std::uint32_t Volume::* count;
   std::string_view noun;
   std::string_view option;
 };
 
 constexpr std::array kAxes{
-    Axis{Role::time, DepthAxis::time, &OpenOptions::time, "time point", "--time"},
-    Axis{Role::channel, DepthAxis::channel, &OpenOptions::channel, "channel", "--channel"}};
+    Axis{Role::time, DepthAxis::time, &OpenOptions::time, &Volume::time_points, "time point", "--time"},
+    Axis{Role::channel, DepthAxis::channel, &OpenOptions::channel, &Volume::channels, "channel",
+         "--channel"}};
 
 }  // namespace
 
@@ -127,30 +129,33 @@ std::vector<Table> split_volumes(Table table, bool stacked) {
   return volumes;
 }
 
-Result<Table> keep_one_volume(const Opening& opening, Table table, OpenOptions& options, Volume& volume) {
-  const std::string example = table.names[0].path.filename();
+Result<Table> keep_one_volume(const Opening& opening, const Table& all, OpenOptions& options,
+                              Volume& volume) {
+  const std::string example = all.names[0].path.filename();
   const bool stacked = options.depth == DepthAxis::files;
-  Rows kept = rows_by(table, {})[0];
+  Rows kept = rows_by(all, {})[0];
   std::size_t volumes = 1;
-  for (const auto& [role, as_depth, member, noun, option] : kAxes) {
-    const std::vector<Rows> sets = rows_along(table, role);
+  for (const auto& [role, as_depth, member, count, noun, option] : kAxes) {
+    const std::vector<Rows> sets = rows_along(all, role);
     std::optional<std::uint32_t>& choice = options.*member;
-    const bool is_depth = options.depth == as_depth || (stacked && counting_field(table) != nullptr);
+    const bool is_depth = options.depth == as_depth || (stacked && counting_field(all) != nullptr);
     if (sets.size() == 1 || (is_depth && !choice)) continue;
-    if (!choice || *choice >= sets.size()) {
-      return refuse(opening.path,
-                    "names such as {} tell {} {}s apart: choose one with {} 0 to {}, or keep each channel or "
-                    "time point in its own folder{}",
-                    example, sets.size(), noun, option, sets.size() - 1,
-                    counting_field(table) != nullptr ? "; if they are slices, give --depth files" : "");
+    const std::uint32_t taken = choice.value_or(0);
+    if (taken >= sets.size()) {
+      return refuse(opening.path, "names such as {} tell {} {}s apart: choose one with {} 0 to {}", example,
+                    sets.size(), noun, option, sets.size() - 1);
     }
-    std::erase_if(kept, [&](std::size_t row) { return !std::ranges::binary_search(sets[*choice], row); });
-    volume.source += fmt::format(", {} {} of 0 to {}", noun, *choice, sets.size() - 1);
+    std::erase_if(kept, [&](std::size_t row) { return !std::ranges::binary_search(sets[taken], row); });
+    if (choice) {
+      volume.source += fmt::format(", {} {} of 0 to {}", noun, taken, sets.size() - 1);
+    } else {
+      volume.*count = sets.size();
+    }
     volumes *= sets.size();
     choice.reset();
   }
   if (kept.empty()) return refuse(opening.path, "has no slice of that channel at that time point");
-  if (kept.size() * volumes < table.names.size()) {
+  if (kept.size() * volumes < all.names.size()) {
     if (!options.resample) {
       return refuse(opening.path,
                     "is incomplete: other channels or time points have more than these {} slices; to store "
@@ -159,7 +164,7 @@ Result<Table> keep_one_volume(const Opening& opening, Table table, OpenOptions& 
     }
     volume.doubts.emplace_back("other channels or time points have more slices, so some may be missing");
   }
-  if (volumes > 1) table = table.rows(kept);
+  Table table = volumes > 1 ? all.rows(kept) : all;
   if (!stacked && !dividers(table).empty()) {
     return refuse(opening.path,
                   "a number in names such as {} repeats, so they do not count the slices of one volume: keep "

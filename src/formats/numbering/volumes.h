@@ -11,7 +11,8 @@ namespace microtome::formats::numbering {
 std::vector<Table> split_volumes(Table table, bool stacked);
 
 // Keeps the channel and time point that `options` choose, if the names tell several apart. It then adds the
-// choice to the volume's source, and takes it out of `options`. Refuses if several volumes remain.
-Result<Table> keep_one_volume(const Opening& opening, Table table, OpenOptions& options, Volume& volume);
+// choice to the volume's source, and takes it out of `options`. Without a choice it keeps the first, and
+// counts them in the volume. Refuses if several volumes remain.
+Result<Table> keep_one_volume(const Opening& opening, const Table& all, OpenOptions& options, Volume& volume);
 
 }  // namespace microtome::formats::numbering

@@ -203,7 +203,7 @@ Result<Selection> select(const Opening& opening, const std::vector<File>& files,
   const bool colour = !grey && !indices && *sample == Sample::uint8 && !chosen;
   if (colour) reader.sample = Sample::rgb8;
   const int alphas = (chosen || !(grey || colour)) && !any(std::not_fn(has_alpha)) ? 1 : 0;
-  const Choice choice = MT_TRY(choose(opening, 1, (grey || indices || colour ? 1 : 3) + alphas, volume));
+  const FrameIndex choice = MT_TRY(choose(opening, 1, (grey || indices || colour ? 1 : 3) + alphas, volume));
   // Where the slices differ in depth, an optimiser chose it, and only the greys are the labels.
   const bool ids = opening.options.labels && first.grey_step > 1 &&
                    !any([&](const Picture& p) { return p.grey_step != first.grey_step; });

@@ -1,5 +1,4 @@
 // Neuroglancer's precomputed volumes. The file `info` lists their scales, of which the finest is read.
-#include "formats/chunks/absent.h"
 #include "formats/chunks/axes.h"
 #include "formats/precomputed/scale.h"
 #include "formats/space.h"
@@ -39,14 +38,11 @@ Result<Reader> open_precomputed(const Opening& opening) try {
       lattice.origin[i] = scales[0].value("voxel_offset", Vec3())[i] * spacing[i];
     set_unoriented(volume, lattice);
   }
-  MT_TRY(axes.set_corner(opening, view, volume));
   // A scale in another encoding says nothing of absent chunks.
   std::vector<Result<chunks::Array>> coarser;
   if (scales.size() > 1) coarser.push_back(precomputed::read_scale(opening.path, info, scales[1]));
   std::erase_if(coarser, [](const Result<chunks::Array>& scale) { return !scale; });
-  MT_TRY(chunks::check_chunks(opening, view, coarser, false, volume));
-  MT_TRY(chunks::read_view(opening, std::move(view), reader));
-  return reader;
+  return axes.read(opening, std::move(view), std::move(reader), std::move(coarser));
 } catch (const Json::exception& error) {
   return refuse(opening.path / "info", "does not describe a precomputed volume: {}", error.what());
 }

@@ -15,7 +15,7 @@ struct ArrayPlanes {
   Contents contents;
   InputFile file;
   std::array<PageAxis, kLetters.size()> axes;  // Their strides count numbers.
-  Choice choice;
+  FrameIndex choice;
   std::int64_t page_numbers = 0;
   std::size_t width = 0;
   std::size_t threads = 1;

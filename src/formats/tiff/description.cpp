@@ -1,6 +1,7 @@
 #include "formats/tiff/description.h"
 
 #include "base/json.h"
+#include "formats/frames.h"
 #include "formats/space.h"
 #include "formats/text.h"
 #include "formats/units.h"
@@ -120,6 +121,8 @@ Result<Arrangement> read_imagej(const Contents& contents, Volume& volume) {
                        mm("zunit") * spacing},
                       volume);
   }
+  pages.time_step_s =
+      number_of(contents, "finterval") * seconds_in(text("tunit").empty() ? "s" : text("tunit"));
   pages.counted = !text("images").empty();
   pages.contiguous = true;
   return pages;

@@ -1,6 +1,8 @@
 // What writers say in a TIFF of how its pages are arranged, and of their scale.
 #pragma once
 
+#include <cmath>
+
 #include "formats/reader.h"
 #include "formats/tiff/page.h"
 
@@ -36,6 +38,10 @@ struct Arrangement {
   bool images_elsewhere = false;        // The description also has images that lie wholly in other files.
   std::optional<std::int64_t> own_z{};  // The first slice of this file, if it is one of a set.
   bool hints_at_more = false;           // What is taken for depth may also hold channels or time points.
+  bool thumbnails_count = false;        // The numbers in `listed` count every directory.
+  std::vector<double> times_s{};
+  double time_step_s = NAN;
+  std::vector<ChannelInfo> channel_info{};
 
   [[nodiscard]] Page page_at(std::int64_t place) const {
     return listed.empty() ? Page{"", place} : listed[place];

@@ -168,6 +168,10 @@ Result<Arrangement> arrange_planes(const Path& path, const std::vector<Plane>& p
     page = plane.page;
     pages.uuids[page.file];
   }
+  pages.channel_info.resize(channel.places.size());
+  for (const auto& [value, place] : channel.places) {
+    if (value.is_string()) pages.channel_info[place].name = value;
+  }
   const auto mm = [&](const char* key) {
     return std::abs(decode<double>(summary.value(key, Json())).value_or(0)) / 1000;
   };

@@ -1,6 +1,7 @@
 // The XML of OME-TIFF: its images, and which page of which file holds each plane.
 #include <set>
 
+#include "formats/frames.h"
 #include "formats/space.h"
 #include "formats/text.h"
 #include "formats/tiff/description.h"
@@ -87,6 +88,7 @@ Result<> follow_tiff_data(const Document& document, std::string_view pixels, std
   };
   std::map<std::int64_t, Arrangement::Page> by_place;
   std::set<Arrangement::Page> used;
+  bool in_range = true;
   for (const std::string_view data : elements(pixels, "TiffData")) {
     const auto number = [&](std::string_view key, std::int64_t otherwise) {
       return std::clamp<std::int64_t>(count_in(attribute(data, key), otherwise), 0, kMaxPages);
@@ -95,8 +97,11 @@ Result<> follow_tiff_data(const Document& document, std::string_view pixels, std
     std::int64_t stride = 1;
     for (const char letter : attribute(pixels, "DimensionOrder")) {
       if (letter == 'X' || letter == 'Y') continue;
-      place += number(fmt::format("First{}", letter), 0) * stride;
-      stride *= (letter == 'T' ? pages.time : letter == 'C' ? pages.channel : pages.z).size;
+      const std::int64_t first = number(fmt::format("First{}", letter), 0);
+      const std::int64_t size = (letter == 'T' ? pages.time : letter == 'C' ? pages.channel : pages.z).size;
+      in_range &= first < size;
+      place += first * stride;
+      stride *= size;
     }
     const std::int64_t all = std::min(pages.pages, own_pages);
     const std::int64_t count =
@@ -115,6 +120,14 @@ Result<> follow_tiff_data(const Document& document, std::string_view pixels, std
     }
   }
   if (used.empty()) return {};
+  // A run that was stopped early keeps its plan, and may have whole volumes.
+  constexpr std::int64_t kLongestPlan = 1 << 19;
+  if (in_range && by_place.contains(0) && by_place.rbegin()->first < pages.pages &&
+      pages.z.size < pages.pages && pages.pages <= kLongestPlan) {
+    pages.listed.resize(pages.pages, {"", Arrangement::kAbsent});
+    for (auto& [place, page] : by_place) pages.listed[place] = std::move(page);
+    return {};
+  }
   if (std::ssize(used) != pages.pages) {
     return refuse(document.path, "its OME description claims {} images, and has pages for {}", pages.pages,
                   used.size());
@@ -199,6 +212,40 @@ Result<std::string> read_companion(const Opening* opening, const Path& path, std
   return MT_TRY(read_contents(companion)).description;
 }
 
+double seconds_at(std::string_view element, std::string_view key) {
+  const std::string_view unit = attribute(element, fmt::format("{}Unit", key));
+  return parse_number(attribute(element, key)).value_or(NAN) * seconds_in(unit.empty() ? "s" : unit);
+}
+
+std::string unescaped(std::string_view text) {
+  std::string plain(text);
+  for (const auto& [entity, character] : {std::pair<std::string_view, const char*>("&lt;", "<"),
+                                          {"&gt;", ">"},
+                                          {"&quot;", "\""},
+                                          {"&apos;", "'"},
+                                          {"&amp;", "&"}}) {
+    for (std::size_t at = plain.find(entity); at != std::string::npos; at = plain.find(entity, at + 1))
+      plain.replace(at, entity.size(), character);
+  }
+  return plain;
+}
+
+void describe_frames(std::string_view pixels, Arrangement& pages) {
+  for (const std::string_view channel : elements(pixels, "Channel")) {
+    const auto rgba = parse_number<std::int64_t>(attribute(channel, "Color"));
+    pages.channel_info.push_back(
+        {unescaped(attribute(channel, "Name")),
+         rgba ? fmt::format("#{:06x}", static_cast<std::uint32_t>(*rgba) >> 8) : ""});
+  }
+  pages.time_step_s = seconds_at(pixels, "TimeIncrement");
+  std::map<std::int64_t, double> starts;
+  for (const std::string_view plane : elements(pixels, "Plane")) {
+    double& start = starts.emplace(count_in(attribute(plane, "TheT"), 0), NAN).first->second;
+    start = std::fmin(start, seconds_at(plane, "DeltaT"));
+  }
+  for (const auto& [time_point, start] : starts) pages.times_s.push_back(start);
+}
+
 }  // namespace
 
 std::vector<Path> files_of_companion(const Path& companion) {
@@ -278,8 +325,11 @@ Result<Arrangement> read_ome(const Opening* opening, const Contents& contents, V
   const std::vector<std::string_view> data = elements(pixels, "TiffData");
   if (const auto own = std::ranges::find_if(data, is_here); own != data.end() && !document.one_file)
     pages.own_z = count_in(attribute(*own, "FirstZ"), 0);
+  if (opening != nullptr) describe_frames(pixels, pages);
   // A slice that was cut from a stack often keeps the stack's description, which then says nothing of files.
-  const bool stale = document.one_file && images.size() == 1 && pages.pages != std::ssize(contents.pages);
+  // A run that was stopped early lists just the pages that it has.
+  const bool stale = document.one_file && images.size() == 1 && pages.pages != std::ssize(contents.pages) &&
+                     (contents.pages.size() == 1 || data.size() != contents.pages.size());
   if (opening != nullptr && !stale)
     MT_TRY(follow_tiff_data(document, pixels, std::ssize(contents.pages), pages));
   return pages;

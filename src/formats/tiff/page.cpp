@@ -158,6 +158,11 @@ struct Blocks {
   std::uint32_t count;
 };
 
+// As tifffile and GDAL leave out a blank one.
+bool is_left_out(const Handle& file, std::uint32_t block) {
+  return TIFFGetStrileOffset(file.get(), block) == 0 && TIFFGetStrileByteCount(file.get(), block) == 0;
+}
+
 // Checks that every block is in the file. Returns where they start if they are uncompressed and in one run.
 // Raises `end` to where they end.
 Result<std::optional<std::uint64_t>> check_blocks(const Handle& file, const InputFile& bytes,
@@ -171,6 +176,10 @@ Result<std::optional<std::uint64_t>> check_blocks(const Handle& file, const Inpu
   for (std::uint32_t i = 0; i < blocks.count; ++i) {
     const std::uint64_t offset = TIFFGetStrileOffset(file.get(), i);
     const std::uint64_t count = TIFFGetStrileByteCount(file.get(), i);
+    if (is_left_out(file, i)) {
+      flat = false;
+      continue;
+    }
     if (offset == 0 || count == 0) return refuse(file.path(), "is damaged: a strip or tile has no data");
     MT_TRY(bytes.expect(offset, count));
     end = std::max(end, offset + count);
@@ -271,6 +280,10 @@ class BlockReader {
     TIFF* tiff = file_.get();
     const std::uint32_t block =
         blocks_.tiled ? TIFFComputeTile(tiff, x, y, 0, plane) : TIFFComputeStrip(tiff, y, plane);
+    if (is_left_out(file_, block)) {
+      std::ranges::fill(out, std::byte{});
+      return {};
+    }
     if (is_jpeg_2000(blocks_.compression)) return decode_wavelets(block, out);
     const std::optional<Compression> method = checked_compression(blocks_.compression);
     MT_TRY(method ? decompress_block(*method, block, out) : decode_block(block, out));
@@ -408,6 +421,7 @@ Result<Contents> read_contents(const Path& path) {
       contents.pages.back().block = {
           static_cast<std::uint32_t>(blocks.width),
           contents.pages.back().flat_offset ? 1 : static_cast<std::uint32_t>(blocks.height)};
+      for (std::uint32_t i = 0; i < blocks.count; ++i) contents.pages.back().sparse |= is_left_out(file, i);
       share_palette(contents.pages[0], contents.pages.back());
       if (std::uint16_t page = 0, total = 0; TIFFGetField(file.get(), TIFFTAG_PAGENUMBER, &page, &total) != 0)
         page_numbers.push_back(page);

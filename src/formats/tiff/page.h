@@ -36,6 +36,7 @@ struct Place {
   std::int64_t number = 0;                   // Of its directory, from 0. Thumbnails count.
   std::shared_ptr<const Palette> palette;    // Null if it has none, or each index stands for itself.
   std::array<std::uint32_t, 2> block{};      // The columns and rows that must be decoded together.
+  bool sparse = false;                       // Some of its strips or tiles are left out, and read as 0.
 };
 
 // Saves memory if the two have equal palettes.

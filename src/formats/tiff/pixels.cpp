@@ -20,7 +20,7 @@ Result<Selection> select(const Opening& opening, const Contents& contents, const
   if (colour && format.samples > 3) volume.doubts.emplace_back(kAlphaWasDropped);
   reader.sample = colour ? Sample::rgb8 : format.sample;
   const std::uint32_t per_page = colour || as_depth ? 1 : format.samples;
-  const Choice choice = MT_TRY(choose(opening, pages.time.size, pages.channel.size * per_page, volume));
+  const FrameIndex choice = MT_TRY(choose(opening, pages.time.size, pages.channel.size * per_page, volume));
   return Selection{choice.time * pages.time.stride + choice.channel / per_page * pages.channel.stride,
                    choice.channel % per_page, colour ? 3U : 1U, as_depth};
 }
@@ -29,6 +29,16 @@ Result<PageDecoder> decoder_of(const Opening& opening, const Contents& contents,
                                std::vector<Page> pages, Reader& reader) {
   const PageFormat format = pages[0].place.format;
   const std::size_t width = sample_bytes(format.sample);
+  // A list of tiles that a copy has not reached yet is zeros too.
+  if (const auto sparse = std::ranges::find_if(pages, [](const Page& page) { return page.place.sparse; });
+      sparse != pages.end()) {
+    if (!opening.options.absent_is_blank) {
+      return refuse(sparse->path,
+                    "leaves out some strips or tiles, so it may be incomplete; if its writer left out blank "
+                    "ones, give --absent-is-blank");
+    }
+    reader.volume.doubts.emplace_back("strips or tiles that the file leaves out were read as 0");
+  }
   const Palette none;
   std::vector<const Palette*> palettes;
   for (const Page& page : pages) palettes.push_back(page.place.palette ? page.place.palette.get() : &none);

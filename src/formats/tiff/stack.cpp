@@ -63,7 +63,7 @@ Result<Reader> join_parts(const Opening& opening, const numbering::Stack& stack,
   for (std::size_t i = 0; i < stack.files.size(); ++i) {
     const Reader part = MT_TRY(parts->open(i));
     const auto [x, y, z] = part.volume.dims;
-    if (z > 1 && stack.files.size() > 1 && !opening.options.depth) {
+    if (z > 1 && stack.files.size() > 1 && !names_depth(opening)) {
       return refuse(stack.files[i],
                     "has {} planes; if each file is a scan of its own, name one file, and if they are the "
                     "parts of one stack, give --depth files",
@@ -102,12 +102,13 @@ Result<Reader> open_tiff_stack(const Opening& opening, const numbering::Stack& s
   const std::string choices = reader.volume.source;
   const tiff::Arrangement described = MT_TRY(tiff::read_description(nullptr, first, reader.volume));
   if (!described.array.empty()) return refuse(files[0], "is not a plane of Y and X: name one file");
-  if ((described.time.size > 1 || described.channel.size > 1) && choices.empty() && !opening.options.depth) {
+  if ((described.time.size > 1 || described.channel.size > 1) && choices.empty() &&
+      reader.volume.frames() == 1 && !names_depth(opening)) {
     return refuse(files[0],
                   "is part of several channels or time points: name one file; if the files are the slices of "
                   "one volume, give --depth files");
   }
-  if (described.images_elsewhere && described.z.size == 1 && files.size() > 1 && !opening.options.depth) {
+  if (described.images_elsewhere && described.z.size == 1 && files.size() > 1 && !names_depth(opening)) {
     return refuse(files[0],
                   "is one of several separate images, such as wells or positions: name one file; if they are "
                   "the slices of one volume, give --depth files");

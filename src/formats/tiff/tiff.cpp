@@ -2,6 +2,7 @@
 #include <set>
 
 #include "formats/dense.h"
+#include "formats/frames.h"
 #include "formats/numbering/folder.h"
 #include "formats/tiff/array.h"
 #include "formats/tiff/pixels.h"
@@ -59,15 +60,18 @@ bool counts_thumbnails(const Contents& contents, const Arrangement& pages) {
 // The pages of the chosen volume, which may be in other files.
 Result<std::vector<Page>> find_pages(const Opening& opening, const Contents& contents,
                                      const Arrangement& pages, std::int64_t first_page) {
-  std::map<std::string, std::vector<tiff::Place>> files{{"", contents.pages}};
-  const bool all_count = counts_thumbnails(contents, pages);
+  std::map<std::string, std::vector<tiff::Place>> files;
   std::vector<Page> planes;
   for (std::int64_t z = 0; z < pages.z.size; ++z) {
     const auto [name, number] = pages.page_at(first_page + z * pages.z.stride);
     if (number == Arrangement::kAbsent)
-      return refuse(contents.path, "is incomplete: slice {} of the chosen volume was never saved", z);
+      return refuse(contents.path,
+                    "is incomplete: slice {} of time point {}, channel {} was never saved; choose a whole "
+                    "volume with --time or --channel",
+                    z, first_page / pages.time.stride % pages.time.size,
+                    first_page / pages.channel.stride % pages.channel.size);
     const Path path = name.empty() ? contents.path : contents.path.parent_path() / name;
-    if (!files.contains(name)) {
+    if (!name.empty() && !files.contains(name)) {
       opening.watch.add(path);
       Contents other = MT_TRY(tiff::read_contents(path));
       if (!tiff::answers_to(other, pages.uuids.at(name))) {
@@ -78,7 +82,8 @@ Result<std::vector<Page>> find_pages(const Opening& opening, const Contents& con
       }
       files[name] = std::move(other.pages);
     }
-    const tiff::Place* place = tiff::find_page(files[name], number, all_count);
+    const tiff::Place* place =
+        tiff::find_page(name.empty() ? contents.pages : files[name], number, pages.thumbnails_count);
     if (place == nullptr)
       return refuse(path, "lacks page {}, which is described, or has only a thumbnail there", number + 1);
     planes.push_back({path, *place});
@@ -88,37 +93,17 @@ Result<std::vector<Page>> find_pages(const Opening& opening, const Contents& con
   return planes;
 }
 
-Result<Reader> open_file(const Opening& opening, Contents contents, Reader reader) {
+// Of the first frame that the options take.
+Result<Reader> open_pages(const Opening& opening, Contents& contents, const Arrangement& pages,
+                          Reader reader) {
   const Path& path = contents.path;
-  Arrangement pages = MT_TRY(tiff::read_description(&opening, contents, reader.volume));
-  if (moves_depth(opening, pages.time.size, pages.channel.size))
-    apply_depth(opening, pages.z, pages.time, pages.channel);
-  if (contents.blank_tail && !pages.counted)
-    return refuse(path, "is damaged or was copied in part: it ends in zeros where more pages would be");
-  if (contents.later_stack && !pages.counted && opening.options.depth != DepthAxis::files) {
-    return refuse(path,
-                  "page {} begins a stack of its own: save each series in its own file, or as OME-TIFF; if "
-                  "they are the parts of one stack, give --depth files",
-                  *contents.later_stack + 1);
-  }
-  if (contents.shuffled && pages.listed.empty() && !opening.options.depth) {
-    return refuse(path,
-                  "its pages are not in the order of their page numbers; to store them in the file's order, "
-                  "give --depth files");
-  }
-  if (pages.hints_at_more && !opening.options.depth) {
-    return refuse(
-        path,
-        "its description speaks of channels or time points, and does not say which pages hold them: "
-        "save it as OME-TIFF; if all the pages are slices, give --depth files");
-  }
   if (!pages.array.empty()) {
-    MT_TRY(tiff::read_array(opening, std::move(contents), pages.array, reader));
+    MT_TRY(tiff::read_array(opening, contents, pages.array, reader));
     return reader;
   }
   // The images of an OME-TIFF may differ in size and type.
   const auto [first_file, first_number] = pages.page_at(0);
-  const tiff::Place* own = tiff::find_page(contents.pages, first_number, counts_thumbnails(contents, pages));
+  const tiff::Place* own = tiff::find_page(contents.pages, first_number, pages.thumbnails_count);
   const tiff::Place& first = first_file.empty() && own != nullptr ? *own : contents.pages[0];
   contents.format = first.format;
   Selection selection = MT_TRY(tiff::select(opening, contents, pages, reader));
@@ -147,6 +132,41 @@ Result<Reader> open_file(const Opening& opening, Contents contents, Reader reade
              ? read_flat_pages(path, contents, selection, std::move(flat_offsets), reader)
              : read_slices(opening, reader, std::move(decoder.slices)));
   return reader;
+}
+
+Result<Reader> open_file(const Opening& opening, Contents contents, Reader reader) {
+  const Path& path = contents.path;
+  Arrangement pages = MT_TRY(tiff::read_description(&opening, contents, reader.volume));
+  if (moves_depth(opening, pages.time.size, pages.channel.size))
+    apply_depth(opening, pages.z, pages.time, pages.channel);
+  if (contents.blank_tail && !pages.counted)
+    return refuse(path, "is damaged or was copied in part: it ends in zeros where more pages would be");
+  if (contents.later_stack && !pages.counted && opening.options.depth != DepthAxis::files) {
+    return refuse(path,
+                  "page {} begins a stack of its own: save each series in its own file, or as OME-TIFF; if "
+                  "they are the parts of one stack, give --depth files",
+                  *contents.later_stack + 1);
+  }
+  if (contents.shuffled && pages.listed.empty() && !names_depth(opening)) {
+    return refuse(path,
+                  "its pages are not in the order of their page numbers; to store them in the file's order, "
+                  "give --depth files");
+  }
+  if (pages.hints_at_more && !names_depth(opening)) {
+    return refuse(
+        path,
+        "its description speaks of channels or time points, and does not say which pages hold them: "
+        "save it as OME-TIFF; if all the pages are slices, give --depth files");
+  }
+  pages.thumbnails_count = counts_thumbnails(contents, pages);
+  Reader all = MT_TRY(open_frames(
+      opening, [contents = std::move(contents), pages, reader = std::move(reader)](
+                   const Opening& picked) mutable { return open_pages(picked, contents, pages, reader); }));
+  if (opening.options.depth != DepthAxis::channel) set_channel_info(all.volume, pages.channel_info);
+  if (opening.options.depth == DepthAxis::time) return all;
+  set_even_times(all.volume, pages.time_step_s);
+  set_times(all.volume, pages.times_s, "s");
+  return all;
 }
 
 Result<Reader> open_ndtiff_run(const Opening& opening, const std::vector<Path>& files) {

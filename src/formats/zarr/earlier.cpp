@@ -61,7 +61,8 @@ Result<std::string> obstacle(const Path& folder, bool read_all) {
     if (entry.is_regular_file() && key != kAttributes) files.push_back(key);
   }
   const bool changed =
-      attributes.size() != 2 + (digest.empty() ? 0 : attributes.count("image-label")) ||
+      attributes.size() !=
+          2 + (digest.empty() ? 0 : attributes.count("image-label") + attributes.count("omero")) ||
       (read_all && !digest.empty() && digest != sum_with(attributes, MT_TRY(digest_of_files(folder, files))));
   return changed ? "has been changed since it was exported" : "";
 }

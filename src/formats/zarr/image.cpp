@@ -45,16 +45,28 @@ Volume Image::as_written(std::uint32_t level) const {
   return reorder_.apply(level_volume(measured, level));
 }
 
-// Zarr lists the slowest axis first: the channel if there is one, then z, y and x.
-Json Image::in_axis_order(const Json& channel, const Json& xyz) const {
-  return colour() ? Json::array({channel, xyz[2], xyz[1], xyz[0]}) : Json::array({xyz[2], xyz[1], xyz[0]});
+// Zarr lists the slowest axis first: time and channel if there are any, then z, y and x.
+Json Image::in_axis_order(const Json& time, const Json& channel, const Json& xyz) const {
+  Json axes = Json::array({xyz[2], xyz[1], xyz[0]});
+  if (has_channel_axis()) axes.insert(axes.begin(), channel);
+  if (has_time_axis()) axes.insert(axes.begin(), time);
+  return axes;
 }
+
+Json Image::array_shape(std::uint32_t level) const {
+  return in_axis_order(scan_.volume.time_points, colour() ? 3 : scan_.volume.channels,
+                       as_written(level).dims);
+}
+
+// A chunk is of one frame.
+Json Image::chunk_shape() const { return in_axis_order(1, colour() ? 3 : 1, chunk_); }
 
 // Of the voxels' centres, in LPS if the scan is upright.
 Json Image::placement(std::uint32_t level) const {
   const Lattice lattice = Lattice::of(as_written(level));
-  return {{{"type", "scale"}, {"scale", in_axis_order(1.0, lattice.spacing())}},
-          {{"type", "translation"}, {"translation", in_axis_order(0.0, lattice.origin)}}};
+  const double first_s = time_step_s() && !scan_.volume.times.empty() ? scan_.volume.times[0] : 0;
+  return {{{"type", "scale"}, {"scale", in_axis_order(time_step_s().value_or(1), 1.0, lattice.spacing())}},
+          {{"type", "translation"}, {"translation", in_axis_order(first_s, 0.0, lattice.origin)}}};
 }
 
 Json Image::multiscale() const {
@@ -66,14 +78,35 @@ Json Image::multiscale() const {
   Json datasets;
   for (std::uint32_t level = 0; level < scan_.levels; ++level)
     datasets.push_back({{"path", std::to_string(level)}, {"coordinateTransformations", placement(level)}});
+  Json time({{"name", "t"}, {"type", "time"}});
+  if (time_step_s()) time["unit"] = "second";
   const char* reduction = scan_.volume.labels ? "mode" : "mean";
   return {{"name", scan_.name.empty() ? "scan" : scan_.name},
-          {"axes", in_axis_order({{"name", "c"}, {"type", "channel"}}, xyz)},
+          {"axes", in_axis_order(time, {{"name", "c"}, {"type", "channel"}}, xyz)},
           {"datasets", datasets},
           {"type", reduction},
           {"metadata",
            {{"description",
              fmt::format("Each voxel is the {} of those that it covers in the level before.", reduction)}}}};
+}
+
+// The standard needs a colour and a window of stored values for every channel.
+Json Image::omero() const {
+  const Volume& volume = scan_.volume;
+  Json channels = Json::array();
+  for (const auto& [name, colour, shown] : volume.channel_info) {
+    const DisplayWindow window = shown.value_or(DisplayWindow());
+    const double centre = (window.centre - volume.intercept) / volume.slope;
+    const double half = std::abs(window.width / volume.slope) / 2;
+    channels.push_back({{"label", name},
+                        {"color", colour.empty() ? "ffffff" : colour.substr(1)},
+                        {"window",
+                         {{"min", centre - half},
+                          {"max", centre + half},
+                          {"start", centre - half},
+                          {"end", centre + half}}}});
+  }
+  return {{"channels", channels}};
 }
 
 // The standard allows only integers in a label image, and its readers take stored values for the labels.
@@ -100,14 +133,15 @@ Json Image::attributes_v2() const {
   Json image = multiscale();
   image["version"] = "0.4";
   Json attributes({{"multiscales", Json::array({image})}, {"microtome", own_attribute()}});
+  if (scan_.volume.channels > 1) attributes["omero"] = omero();
   if (is_label_image()) attributes["image-label"] = {{"version", "0.4"}};
   return attributes;
 }
 
 Json Image::array_v2(std::uint32_t level) const {
   return {{"zarr_format", 2},
-          {"shape", in_axis_order(3, as_written(level).dims)},
-          {"chunks", in_axis_order(3, chunk_)},
+          {"shape", array_shape(level)},
+          {"chunks", chunk_shape()},
           {"dtype", numpy_type(scan_.volume.type)},
           {"compressor", {{"id", "blosc"}, {"cname", "zstd"}, {"clevel", kCompressionLevel}, {"shuffle", 1}}},
           {"fill_value", 0},
@@ -122,6 +156,7 @@ Json Image::group_v3() const {
   for (std::uint32_t level = 0; level < scan_.levels; ++level)
     arrays[std::to_string(level)] = array_v3(level);
   Json ome({{"version", "0.5"}, {"multiscales", Json::array({multiscale()})}});
+  if (scan_.volume.channels > 1) ome["omero"] = omero();
   if (is_label_image()) ome["image-label"] = Json::object();
   return {{"zarr_format", 3},
           {"node_type", "group"},
@@ -137,10 +172,10 @@ Json Image::array_v3(std::uint32_t level) const {
                    {"blocksize", 0}};
   return {{"zarr_format", 3},
           {"node_type", "array"},
-          {"shape", in_axis_order(3, as_written(level).dims)},
-          {"dimension_names", in_axis_order("c", Json::array({"x", "y", "z"}))},
+          {"shape", array_shape(level)},
+          {"dimension_names", in_axis_order("t", "c", Json::array({"x", "y", "z"}))},
           {"data_type", type_name(colour() ? VoxelType::uint8 : scan_.volume.type)},
-          {"chunk_grid", named("regular", {{"chunk_shape", in_axis_order(3, chunk_)}})},
+          {"chunk_grid", named("regular", {{"chunk_shape", chunk_shape()}})},
           {"chunk_key_encoding", named("default", {{"separator", "/"}})},
           {"codecs", Json::array({named("bytes", {{"endian", "little"}}), named("blosc", blosc)})},
           {"fill_value", 0},
@@ -149,8 +184,9 @@ Json Image::array_v3(std::uint32_t level) const {
 
 Result<Box> Image::box_of(std::uint32_t level, std::span<const std::uint32_t> index) const {
   const auto absent = [] { return fail(Code::invalid, "the image has no such chunk"); };
-  if (level >= scan_.levels || index.size() != (colour() ? 4 : 3) || (colour() && index[0] != 0))
-    return absent();
+  if (level >= scan_.levels || index.size() != chunk_shape().size()) return absent();
+  const FrameIndex frame = frame_of(index);
+  if (frame.time >= scan_.volume.time_points || frame.channel >= scan_.volume.channels) return absent();
   const Dims dims = level_volume(scan_, level).dims;
   Box box;
   for (std::size_t i = 0; i < 3; ++i) {
@@ -163,7 +199,14 @@ Result<Box> Image::box_of(std::uint32_t level, std::span<const std::uint32_t> in
   return box;
 }
 
-Result<> Image::encode(std::uint32_t level, const Box& box, ByteView voxels, const OnChunk& on_chunk) const {
+FrameIndex Image::frame_of(std::span<const std::uint32_t> index) const {
+  return {has_time_axis() ? index[0] : 0, has_channel_axis() ? index[index.size() - 4] : 0};
+}
+
+Result<> Image::encode(std::uint32_t level, const Box& box, ByteView voxels, const OnChunk& on_chunk,
+                       FrameIndex frame) const {
+  const std::string prefix = (has_time_axis() ? fmt::format("{}/", frame.time) : "") +
+                             (has_channel_axis() ? fmt::format("{}/", frame.channel) : "");
   const auto width = static_cast<std::ptrdiff_t>(voxel_bytes(scan_.volume.type));
   MT_CHECK(level < scan_.levels && voxels.size() == box.voxels() * width);
   Piece piece{reorder_.apply(box, level_volume(scan_, level).dims), voxels.data()};
@@ -178,9 +221,8 @@ Result<> Image::encode(std::uint32_t level, const Box& box, ByteView voxels, con
   for (std::uint32_t z = 0; z < piece.box.size[2]; z += chunk_[2]) {
     for (std::uint32_t y = 0; y < piece.box.size[1]; y += chunk_[1]) {
       for (std::uint32_t x = 0; x < piece.box.size[0]; x += chunk_[0]) {
-        MT_TRY(
-            on_chunk(fmt::format("{}{}/{}/{}", colour() ? "0/" : "", index(2, z), index(1, y), index(0, x)),
-                     MT_TRY(encode_chunk(piece, {x, y, z}))));
+        MT_TRY(on_chunk(fmt::format("{}{}/{}/{}", prefix, index(2, z), index(1, y), index(0, x)),
+                        MT_TRY(encode_chunk(piece, {x, y, z}))));
       }
     }
   }

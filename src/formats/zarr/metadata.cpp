@@ -1,5 +1,6 @@
 #include "formats/zarr/metadata.h"
 
+#include "formats/frames.h"
 #include "formats/space.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
@@ -78,6 +79,11 @@ void restore_affine(const Lattice& exported, const Json& written_steps, const Vi
     volume.doubts.emplace_back("the scale or translation was edited after the export; the edit was followed");
   }
   set_lattice(volume, lattice);
+}
+
+template <class T>
+T field_or(const Json& object, const char* key, const T& otherwise) {
+  return object.contains(key) ? decode<T>(object[key]).value_or(otherwise) : otherwise;
 }
 
 }  // namespace
@@ -204,6 +210,32 @@ std::optional<Volume> read_own_attribute(const Json& attributes, const Json& ima
   }
   restore_values(*own, reader);
   return *own;
+}
+
+void read_times(const Json& image, const Json& axes, std::size_t axis, Volume& volume) {
+  if (axis >= axes.size()) return;
+  View along{.axes = {axis}};
+  along.array.shape.resize(axes.size());
+  Placement placement;
+  if (!placement.follow(steps_of(finest(image)), along) ||
+      (!image.contains("coordinateSystems") && !placement.follow(steps_of(image), along)))
+    return;
+  const double seconds = seconds_in(field_or<std::string>(axes.at(axis), "unit", ""));
+  if (placement.scaled) set_even_times(volume, placement.scale[0] * seconds, placement.shift[0] * seconds);
+}
+
+void read_channels(const Json& attributes, Volume& volume) {
+  std::vector<ChannelInfo> channels;
+  for (const Json& stated : field_or(field_or(attributes, "omero", Json()), "channels", Json::array_t())) {
+    const Json window = field_or(stated, "window", Json());
+    const auto real = [&](const char* end) {
+      return (field_or<double>(window, end, NAN) * volume.slope) + volume.intercept;
+    };
+    channels.push_back({field_or<std::string>(stated, "label", ""),
+                        '#' + field_or<std::string>(stated, "color", ""),
+                        DisplayWindow{(real("start") + real("end")) / 2, real("end") - real("start")}});
+  }
+  set_channel_info(volume, std::move(channels));
 }
 
 Result<> read_values(const Array& array, const Json& attributes, Volume& volume) {

@@ -22,6 +22,10 @@ void read_orientation(const Opening& opening, const Json& axes, const View& view
 std::optional<Volume> read_own_attribute(const Json& attributes, const Json& image, const View& view,
                                          bool forwards, Reader& reader);
 
+// These two set what they can read of the times, and of the channels' names, colours and windows.
+void read_times(const Json& image, const Json& axes, std::size_t axis, Volume& volume);
+void read_channels(const Json& attributes, Volume& volume);
+
 // The scaling, unit and missing value of the CF conventions, which xarray writes.
 Result<> read_values(const Array& array, const Json& attributes, Volume& volume);
 

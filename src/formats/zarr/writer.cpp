@@ -32,9 +32,17 @@ class ZarrSink final : public Sink {
   // Blank chunks are written too, so that an absent one always means an incomplete copy.
   Result<> write(std::uint32_t level, const Box& box, ByteView voxels) override {
     if (sums_values_ && level == 0) values_sum_ += add_unordered(0, voxels, width_);
-    return image_.encode(level, box, voxels, [&](const std::string& index, const Bytes& chunk) {
-      return put(fmt::format("{}/{}", level, index), chunk.view());
-    });
+    return image_.encode(
+        level, box, voxels,
+        [&](const std::string& index, const Bytes& chunk) {
+          return put(fmt::format("{}/{}", level, index), chunk.view());
+        },
+        frame_);
+  }
+
+  Result<> select_frame(FrameIndex frame) override {
+    frame_ = frame;
+    return {};
   }
 
   void interrupt() override { draft_.interrupt(); }
@@ -70,6 +78,7 @@ class ZarrSink final : public Sink {
   std::size_t width_;
   bool sums_values_;  // A backup's copy may be written in several runs, and has a checksum beside it.
   std::atomic<std::uint64_t> values_sum_ = 0;
+  FrameIndex frame_;
   std::atomic<std::uint64_t> digest_ = 0;
 };
 

@@ -1,9 +1,9 @@
 // OME-Zarr 0.1 to 0.6, and bare Zarr arrays: which array is the image, and what its axes mean.
 #include <map>
 
-#include "formats/chunks/absent.h"
 #include "formats/chunks/axes.h"
 #include "formats/exported_values.h"
+#include "formats/frames.h"
 #include "formats/text.h"
 #include "formats/zarr/metadata.h"
 
@@ -220,13 +220,15 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
     reader.sample = Sample::rgb8;
     view.axes[3] = named.find('c');
   }
-  MT_TRY(named.set_corner(opening, view, volume));
-  MT_TRY(chunks::check_chunks(opening, view, std::span(levels).subspan(levels.empty() ? 0 : 1),
-                              own.has_value(), volume));
-  MT_TRY(chunks::read_view(opening, std::move(view), reader));
-  if (own && sample_of(own->type) == reader.sample)
-    MT_TRY(check_own_values(opening, attributes, of_array, reader));
-  return reader;
+  Reader all = MT_TRY(named.read(opening, std::move(view), std::move(reader),
+                                 {levels.begin() + (levels.empty() ? 0 : 1), levels.end()}, own.has_value()));
+  if (own && sample_of(own->type) == all.sample) MT_TRY(check_own_values(opening, attributes, of_array, all));
+  if (own) restore_frames(opening, *own, all.volume);
+  if (named.moved()) return all;
+  if (const auto axis = named.find('t'); axis && !axes.is_null())
+    zarr::read_times(image, axes, *axis, all.volume);
+  if (all.volume.channel_info.empty()) zarr::read_channels(attributes, all.volume);
+  return all;
 }
 
 }  // namespace
