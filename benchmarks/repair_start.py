@@ -5,7 +5,8 @@ python3 benchmarks/repair_start.py build/bin/microtome DIR [--nodes 36] [--voter
 Run it as root on at least four cores, in a network namespace of its own, whose counts of connections it reads. DIR
 must be new. The controller's node and its etcd get two cores, and the other nodes share the rest. Small slices are
 asked of that node alone, so no hedge hides a wait. `--voter` takes a rack that has one of the catalog's voters.
-`--spinners` keeps the controller's cores full with so many loops at the serving threads' priority.
+`--spinners` keeps the controller's cores full with so many loops at the serving threads' priority. `--spare-voters`
+puts the other voters on those cores too, so that opens do not wait for the crowded ones.
 """
 
 import argparse
@@ -155,7 +156,8 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
     others = [node["pid"] for node in nodes if node["rack"] != rack and node is not controller]
     cores = sorted(os.sched_getaffinity(0))
     for node in nodes:
-        pin(node["pid"], cores[:2] if node is controller else cores[2:])
+        spared = node is controller or (options.spare_voters and len(family(node["pid"])) > 1)
+        pin(node["pid"], cores[:2] if spared else cores[2:])
     os.sched_setaffinity(0, cores[2:])
 
     elected, killed_at = elections(), time.monotonic() + 2
@@ -201,6 +203,7 @@ def main() -> None:
     parser.add_argument("program", type=Path)
     parser.add_argument("dir", type=Path)
     parser.add_argument("--voter", action="store_true")
+    parser.add_argument("--spare-voters", action="store_true")
     for name, default in {
         "nodes": 36,
         "racks": 12,

@@ -48,7 +48,21 @@ The controller's node had two of them, and 44 nodes shared the others. Cells lis
 | The longest open, ms | 684, 815, 424 | 781, 1,131, 1,331 |
 | Memory of the controller's node; of the median node, MB | 53, 52, 52; 40, 41, 42 | 57, 58, 58; 40, 40, 41 |
 
-No run had an election or a failed open, nor did one run each with the controller's cores kept full by two spinning loops.
+No run had an election or a failed open.
+
+The longest opens grew, and we suspected the lower priority. But four voters were on the two crowded cores, which handshakes kept full.
+With `--spare-voters --spinners 2 --seconds 10`, all voters share the controller's cores with two loops that never rest. *Now* here also has [gRPC](speaking-grpc.md).
+
+| | 0.7.2 | Now |
+|---|---|---|
+| Connections that a node opened | 89, 90, 83 | 14, 15, 16 |
+| Those that `status` opened | 74, 98, 111, with the repair's | 1, 1, 3 |
+| The longest small slice on the controller's node, ms | 14, 14, 41 | 15, 8, 21 |
+| The longest open, ms | 123, 155, 161 | 117, 81, 68 |
+| Elections | 0 | 0 |
+
+About 12 of a node's connections go to its sources. We take the rest for second tries, since the engine dials again when a starved source is silent.
+When the rack had a voter, a node opened 25 in one run. That replacement starved no slice, of which the longest took 10 ms, but the learner needed 10 s to catch up.
 
 **The real cluster's wait of a second did not appear here, in either build.** So these runs show that the changes cost little, and not
 that they cure it. The changes were measured only together. An earlier trial of the first alone took a node's connections from 199 to 6 among 96 nodes.

@@ -3,13 +3,12 @@
 // before it, and the read is then served from that member's own state.
 #include "catalog/etcd.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 #include <condition_variable>
 #include <future>
 #include <thread>
 
+#include "catalog/group_commit.h"
 #include "catalog/paging.h"
 #include "catalog/roll_call.h"
 
@@ -20,162 +19,33 @@ namespace {
 constexpr Duration kReadBarrierTimeout = 1600ms;
 constexpr Duration kLongestBarrier = 10s;  // While a quorum runs.
 constexpr Duration kJustPassed = 20ms;
+constexpr Duration kGroupPatience = 20ms;
 constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kPeekTimeout = 1s;
 constexpr Duration kDoubtPause = 20ms;
 constexpr Duration kHashTimeout = 10s;
 constexpr std::size_t kRowsInPart = 2048;
-constexpr std::uint32_t kFewerRows = 32;
-constexpr std::size_t kMaxRoundKeys = 64;  // A transaction has at most 128 steps.
-
-std::string to_base64(const std::string& bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()), static_cast<int>(bytes.size()));
-  return text;
-}
-
-Result<std::string> from_base64(const std::string& text) {
-  std::string bytes(text.size(), '\0');
-  const int size =
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
-  const int padding = static_cast<int>(text.ends_with('=')) + static_cast<int>(text.ends_with("=="));
-  if (size < padding) return fail(Code::damaged, "the catalog sent malformed base64");
-  bytes.resize(size - padding);
-  return bytes;
-}
-
-EtcdHttp::Request range_request(const Range& range) {
-  Json request = {{"key", to_base64(range.from)}, {"serializable", true}, {"limit", range.limit}};
-  if (!range.to.empty()) request["range_end"] = to_base64(range.to);
-  if (range.modified_after > 0) request["min_mod_revision"] = std::to_string(range.modified_after + 1);
-  return {.path = "/v3/kv/range", .body = std::move(request), .harmless = true};
-}
-
-Json range_steps(std::span<const std::string> keys, Json steps = Json::array()) {
-  for (const std::string& key : keys) steps.push_back({{"request_range", range_request({key}).body}});
-  return steps;
-}
-
-// Deleting an absent key goes through the log and stores nothing.
-EtcdHttp::Request barrier_request(const std::vector<std::string>& keys) {
-  Json steps = range_steps(keys, Json::array({{{"request_delete_range", {{"key", to_base64("barrier")}}}}}));
-  return {
-      .path = "/v3/kv/txn", .body = {{"success", std::move(steps)}}, .needs_leader = true, .harmless = true};
-}
-
-EtcdHttp::Request transaction_request(const Transaction& transaction) {
-  Json guards = Json::array();
-  Json changes = Json::array();
-  for (const auto& [key, modified, value] : transaction.guards) {
-    guards.push_back({{"key", to_base64(key)},
-                      {"target", "MOD"},
-                      {"result", "EQUAL"},
-                      {"mod_revision", std::to_string(modified)}});
-    if (value.empty()) continue;
-    guards.push_back(
-        {{"key", to_base64(key)}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", to_base64(value)}});
-  }
-  for (const auto& [key, value] : transaction.puts) {
-    changes.push_back({{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}});
-  }
-  for (const auto& key : transaction.deletes) {
-    changes.push_back({{"request_delete_range", {{"key", to_base64(key)}}}});
-  }
-  return {"/v3/kv/txn", {{"compare", guards}, {"success", changes}}, true};
-}
-
-std::uint64_t header_number(const Json& answer, const char* field) {
-  return etcd_number(answer.value("header", Json::object()), field);
-}
-
-Revision revision_of(const Json& answer) { return static_cast<Revision>(header_number(answer, "revision")); }
-
-Result<std::vector<Entry>> entries_of(const Json& answer) {
-  std::vector<Entry> entries;
-  if (!answer.contains("kvs")) return entries;
-  for (const Json& entry : answer["kvs"]) {
-    std::string key = MT_TRY(from_base64(entry.value("key", "")));
-    std::string value = MT_TRY(from_base64(entry.value("value", "")));
-    entries.push_back(
-        {std::move(key), std::move(value), static_cast<Revision>(etcd_number(entry, "mod_revision"))});
-  }
-  return entries;
-}
-
-Result<Json> range_of_step(const Json& answer, std::size_t step) {
-  const Json::json_pointer found(fmt::format("/responses/{}/response_range", step));
-  if (!answer.contains(found)) return fail(Code::damaged, "the catalog left a read unanswered");
-  return answer.at(found);
-}
-
-Result<std::vector<Entry>> entries_of_step(const Json& answer, std::size_t step) {
-  return entries_of(MT_TRY(range_of_step(answer, step)));
-}
+constexpr std::size_t kMaxSteps = 128;  // Of a transaction.
+constexpr std::size_t kMaxRoundKeys = 64;
 
 std::unexpected<Error> catalog_failed(const Error& error) {
   return fail(error.code, "the catalog {} ({})",
               error.code == Code::unavailable ? "is unavailable" : "refused a request", error.message);
 }
 
-using Ask = std::function<Result<Json>(const EtcdHttp::Request&)>;
+using Ask = std::function<Result<etcd::Reply>(const etcd::Request&)>;
 
-// Some releases of etcd refuse to send a large answer.
-template <class T>
-bool too_large(const Result<T>& answer) {
-  return !answer && answer.error().code == Code::overloaded;
-}
-
-// A range that is too large is read in pieces, all at the first's revision.
-Result<Json> read_range(Range range, const Ask& ask) {
-  auto whole = ask(range_request(range));
-  if (!too_large(whole)) return whole;
-  std::uint32_t most = kFewerRows;
-  Json all{{"kvs", Json::array()}};
-  Json& rows = all["kvs"];
-  for (const std::size_t limit = range.limit; limit == 0 || rows.size() < limit;) {
-    range.limit = limit == 0 ? most : std::min<std::size_t>(most, limit - rows.size());
-    auto request = range_request(range);
-    if (all.contains("header")) request.body["revision"] = std::to_string(revision_of(all));
-    auto answer = ask(request);
-    if (too_large(answer) && most > 1) {
-      most /= 2;
-      continue;
-    }
-    const Json piece = MT_TRY(std::move(answer));
-    all.emplace("header", piece.value("header", Json::object()));
-    const Json found = piece.value("kvs", Json::array());
-    rows.insert(rows.end(), found.begin(), found.end());
-    if (found.size() < range.limit) break;
-    range.from = MT_TRY(from_base64(found.back().value("key", ""))) + '\0';
-  }
-  return all;
-}
-
-// What one member has answered.
-struct Reading {
-  std::vector<Entry> entries;
-  Revision revision = 0;  // The lowest of its answers'.
-};
-
-// Keys whose entries are too large together are read in smaller groups.
-Result<Reading> read_each(std::span<const std::string> keys, std::size_t most, const Ask& ask) {
-  Reading reading{.revision = std::numeric_limits<Revision>::max()};
+// Its revision is the lowest of the answers'.
+Result<etcd::Reply> read_each(std::span<const std::string> keys, const Ask& ask) {
+  etcd::Reply all{.revision = std::numeric_limits<Revision>::max()};
   while (!keys.empty()) {
-    const auto some = keys.first(std::min(keys.size(), most));
-    auto reply = ask({.path = "/v3/kv/txn", .body = {{"success", range_steps(some)}}, .harmless = true});
-    if (too_large(reply) && some.size() > 1) {
-      most = some.size() / 2;
-      continue;
-    }
-    const Json answer = MT_TRY(std::move(reply));
-    for (std::size_t step = 0; step < some.size(); ++step)
-      std::ranges::move(MT_TRY(entries_of_step(answer, step)), std::back_inserter(reading.entries));
-    reading.revision = std::min(reading.revision, revision_of(answer));
+    const auto some = keys.first(std::min(keys.size(), kMaxSteps));
+    etcd::Reply reply = MT_TRY(ask(etcd::keys_request(some)));
+    std::ranges::move(reply.entries, std::back_inserter(all.entries));
+    all.revision = std::min(all.revision, reply.revision);
     keys = keys.subspan(some.size());
   }
-  return reading;
+  return all;
 }
 
 class EtcdKv final : public Kv {
@@ -186,23 +56,18 @@ class EtcdKv final : public Kv {
   Result<std::vector<Entry>> read(const Range& range) override {
     const bool one_key = range.to.empty() && range.modified_after == 0;
     if (one_key) return read_with_barrier(range.from);
-    return read_after_barrier([&](const Ask& ask) -> Result<Reading> {
-      const Json answer = MT_TRY(read_range(range, ask));
-      return Reading{MT_TRY(entries_of(answer)), revision_of(answer)};
-    });
+    return read_after_barrier([&](const Ask& ask) { return ask(etcd::range_request(range)); });
   }
 
   Result<std::vector<Entry>> read_keys(std::span<const std::string> keys) override {
     if (keys.empty()) return std::vector<Entry>();
-    return read_after_barrier(std::bind_front(read_each, keys, kMaxRoundKeys));
+    return read_after_barrier(std::bind_front(read_each, keys));
   }
 
   Result<std::vector<Entry>> peek(const Range& range) override {
-    const auto answer = read_range(range, [&](const EtcdHttp::Request& request) -> Result<Json> {
-      return MT_TRY(race(request, {[end = Clock::now() + kPeekTimeout] { return end; }})).body;
-    });
+    auto answer = race(etcd::range_request(range), {[end = Clock::now() + kPeekTimeout] { return end; }});
     if (!answer) return catalog_failed(answer.error());
-    return entries_of(*answer);
+    return std::move(answer->reply.entries);
   }
 
   // A transaction is sent once, since a second copy would fail its guards against the first. The
@@ -210,10 +75,11 @@ class EtcdKv final : public Kv {
   Result<Revision> commit(const Transaction& transaction) override {
     const auto endpoint = able_member();
     if (!endpoint) return catalog_failed(endpoint.error());
-    const auto answer = http_.post(*endpoint, transaction_request(transaction), kRequestTimeout);
-    if (!answer) return catalog_failed(answer.error());
-    if (!answer->value("succeeded", false)) return fail(Code::conflict, "a rival change to the catalog won");
-    return revision_of(*answer);
+    auto revision = commits_.commit(transaction, [&](std::span<const Transaction* const> group) {
+      return http_.call(*endpoint, etcd::commit_request(group), kRequestTimeout);
+    });
+    if (!revision && revision.error().code != Code::conflict) return catalog_failed(revision.error());
+    return revision;
   }
 
   // Raft's term: members that start from a copy must first hold an election.
@@ -221,7 +87,7 @@ class EtcdKv final : public Kv {
   [[nodiscard]] Time quorum_seen_at() const override { return roll_call_.quorum_seen_at(); }
 
  private:
-  using Read = std::function<Result<Reading>(const Ask&)>;
+  using Read = std::function<Result<etcd::Reply>(const Ask&)>;
 
   struct Passed {
     std::string endpoint;  // Of the member that has applied the barrier.
@@ -265,10 +131,10 @@ class EtcdKv final : public Kv {
   }
 
   Result<std::vector<Entry>> read_from(const Passed& member, const Read& read, Time deadline = Time::max()) {
-    Reading reading = MT_TRY(read([&](const EtcdHttp::Request& request) -> Result<Json> {
+    etcd::Reply reading = MT_TRY(read([&](const etcd::Request& request) -> Result<etcd::Reply> {
       const Duration left = deadline - Clock::now();
       if (left <= 0s) return fail(Code::unavailable, "{}: no answer in time", member.endpoint);
-      return http_.post(member.endpoint, request, std::min(left, kRequestTimeout));
+      return http_.call(member.endpoint, request, std::min(left, kRequestTimeout));
     }));
     if (reading.revision < member.revision)
       return fail(Code::unavailable, "a member went back during a read");
@@ -310,23 +176,10 @@ class EtcdKv final : public Kv {
     return {};
   }
 
-  // Entries that are too large for one answer are read after a bare barrier: once for the whole round, and
-  // within the same deadline.
   Result<Passed> pass(const std::vector<std::string>& keys, const std::function<Time()>& deadline) {
-    const EtcdHttp::Patience patience{deadline, [this] { roll_call_.call(endpoints_()); }};
-    auto raced = race(barrier_request(keys), patience);
-    const bool apart = keys.size() > 1 && too_large(raced);
-    if (apart) raced = race(barrier_request({}), patience);
-    const EtcdHttp::Answer answer = MT_TRY(std::move(raced));
-    Passed passed{answer.endpoint, revision_of(answer.body)};
-    if (apart) {
-      passed.entries =
-          MT_TRY(read_from(passed, std::bind_front(read_each, std::span(keys), keys.size() / 2), deadline()));
-      return passed;
-    }
-    for (std::size_t step = 1; step <= keys.size(); ++step)
-      std::ranges::move(MT_TRY(entries_of_step(answer.body, step)), std::back_inserter(passed.entries));
-    return passed;
+    EtcdHttp::Answer answer =
+        MT_TRY(race(etcd::barrier_request(keys), {deadline, [this] { roll_call_.call(endpoints_()); }}));
+    return Passed{answer.endpoint, answer.reply.revision, std::move(answer.reply.entries)};
   }
 
   std::optional<RollCall::Answer> answer_roll(const std::string& voter) {
@@ -344,7 +197,7 @@ class EtcdKv final : public Kv {
   }
 
   // Starts with the member that last answered, and puts last any that may not answer.
-  Result<EtcdHttp::Answer> race(const EtcdHttp::Request& request, const EtcdHttp::Patience& patience) {
+  Result<EtcdHttp::Answer> race(const etcd::Request& request, const EtcdHttp::Patience& patience) {
     std::vector<std::string> endpoints = endpoints_();
     std::unique_lock lock(mutex_);
     std::ranges::rotate(endpoints, std::ranges::find(endpoints, preferred_));
@@ -357,7 +210,7 @@ class EtcdKv final : public Kv {
       std::rotate(place, place + 1, endpoints.end());
       lock.lock();
       preferred_ = believed ? answer.endpoint : endpoints.front();
-      if (believed && request.needs_leader) epoch_ = header_number(answer.body, "raft_term");
+      if (believed && request.kind == etcd::Request::Kind::barrier) epoch_ = answer.reply.raft_term;
       lock.unlock();
       if (believed) return answer;
       // Every node asks at a start, and must leave the members time to compare themselves.
@@ -371,6 +224,7 @@ class EtcdKv final : public Kv {
   EtcdHttp& http_;
   const std::function<std::vector<std::string>()> endpoints_;
   const MayAnswer may_answer_;
+  GroupCommit commits_{kGroupPatience};
   std::mutex mutex_;
   std::condition_variable finished_;
   std::string passed_by_;  // The member that applied the last barrier.
@@ -423,13 +277,13 @@ class Comparison {
     for (std::size_t compared = 0; compared < kRowsInPart;) {
       Range page = paging.page();
       if (page.to == highest) page.to = lowest;
-      const Json rows = MT_TRY(rows_of(one_, page, Read::plain));
-      const std::string first = MT_TRY(from_base64(rows.empty() ? "" : rows.front().value("key", "")));
-      const std::string last = MT_TRY(from_base64(rows.empty() ? "" : rows.back().value("key", "")));
+      const auto rows =
+          MT_TRY(http_.call(one_, etcd::range_request(page, revision_), kRequestTimeout)).entries;
+      const std::string first = rows.empty() ? "" : rows.front().key;
+      const std::string last = rows.empty() ? "" : rows.back().key;
       // A barrier holds up its member for as long as etcd walks the range, whatever the limit.
       if (rows.size() == page.limit) page.to = last + '\0';
-      const Json stored = MT_TRY(rows_of(one_, page, Read::in_barrier));
-      if (stored != MT_TRY(rows_of(other_, page, Read::in_barrier))) return false;
+      if (!MT_TRY(stored_alike(page))) return false;
       if (!paging.advance(rows.size(), first, last)) {
         from.clear();
         return true;
@@ -445,17 +299,12 @@ class Comparison {
  private:
   // A read in a barrier takes every value from the member's file. A plain read can take a recent value from
   // memory, and so hide damage that reads by key would meet.
-  enum class Read : std::uint8_t { plain, in_barrier };
-
-  Result<Json> rows_of(const std::string& member, const Range& range, Read way) {
-    const auto ask = [&](EtcdHttp::Request read) -> Result<Json> {
-      read.body["revision"] = std::to_string(revision_);
-      if (way == Read::plain) return http_.post(member, read, kRequestTimeout);
-      EtcdHttp::Request request = barrier_request({});
-      request.body["success"].push_back({{"request_range", std::move(read.body)}});
-      return range_of_step(MT_TRY(http_.post(member, request, kRequestTimeout)), 1);
-    };
-    return MT_TRY(read_range(range, ask)).value("kvs", Json::array());
+  Result<bool> stored_alike(const Range& range) {
+    const etcd::Request request = etcd::barrier_request(range, revision_);
+    const etcd::Reply own = MT_TRY(http_.call(one_, request, kRequestTimeout));
+    const etcd::Reply theirs = MT_TRY(http_.call(other_, request, kRequestTimeout));
+    const auto fields = [](const Entry& entry) { return std::tie(entry.key, entry.value, entry.modified); };
+    return std::ranges::equal(own.entries, theirs.entries, {}, fields, fields) && own.extras == theirs.extras;
   }
 
   EtcdHttp& http_;
@@ -467,7 +316,7 @@ class Comparison {
 }  // namespace
 
 Result<Revision> pass_barrier(EtcdHttp& http, const std::string& member) {
-  return revision_of(MT_TRY(http.post(member, barrier_request({}), kPeekTimeout)));
+  return MT_TRY(http.call(member, etcd::barrier_request(), kPeekTimeout)).revision;
 }
 
 // Hashes may also differ because a compaction came between them, so only keys can show a disagreement.

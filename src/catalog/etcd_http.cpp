@@ -1,10 +1,12 @@
 #include "catalog/etcd_http.h"
 
+#include <arpa/inet.h>
 #include <curl/curl.h>
 #include <fmt/ranges.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <bit>
 #include <charconv>
 #include <list>
 #include <set>
@@ -22,14 +24,28 @@ constexpr Duration kAfterRefusal = 15ms;   // Times the rounds so far.
 constexpr std::chrono::milliseconds kCancelLatency = 100ms;
 constexpr long kLongestAttemptS = 10;
 constexpr int kGrpcInvalidArgument = 3;
+constexpr std::size_t kGrpcPrefixBytes = 5;  // A flag for compression, and the message's length.
+
+struct Received {
+  std::string endpoint;
+  std::string body;
+};
+
+std::string grpc_prefix(std::size_t message_bytes) {
+  const auto length = std::bit_cast<std::array<char, 4>>(htonl(static_cast<std::uint32_t>(message_bytes)));
+  return '\0' + std::string(length.begin(), length.end());
+}
 
 struct Attempt {
   std::string endpoint;
   std::string body;
+  bool grpc = false;
   std::size_t body_sent = 0;
   bool shaking_hands = false;  // curl reports no connection until the handshake has ended.
   bool wanted = true;          // False once its caller has gone.
   std::string received;
+  std::string grpc_status;
+  std::string grpc_message;
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{curl_slist_append(nullptr, "Expect:"),
                                                                       curl_slist_free_all};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> hosts{nullptr, curl_slist_free_all};
@@ -47,6 +63,20 @@ std::size_t supply(char* bytes, std::size_t /*one*/, std::size_t count, void* at
 
 std::size_t receive(char* bytes, std::size_t /*one*/, std::size_t count, void* attempt) {
   static_cast<Attempt*>(attempt)->received.append(bytes, count);
+  return count;
+}
+
+// Ending a stream of HTTP/2 leaves its connection open, though that may be dead. So a connection is kept
+// only once it has brought an answer.
+std::size_t receive_header(char* bytes, std::size_t /*one*/, std::size_t count, void* attempt) {
+  auto& to = *static_cast<Attempt*>(attempt);
+  const std::string_view line(bytes, count);
+  const auto take = [&](std::string_view name, std::string& value) {
+    if (line.starts_with(name)) value = line.substr(name.size(), line.find('\r') - name.size());
+  };
+  take("grpc-status: ", to.grpc_status);
+  take("grpc-message: ", to.grpc_message);
+  if (!to.grpc || !to.grpc_status.empty()) curl_easy_setopt(to.handle.get(), CURLOPT_FORBID_REUSE, 0L);
   return count;
 }
 
@@ -82,28 +112,56 @@ bool sent(const Attempt& attempt) {
   return bytes > 0;
 }
 
-Result<EtcdHttp::Answer> interpret(const Attempt& attempt, CURLcode outcome) {
-  if (outcome != CURLE_OK) {
-    return fail(Code::unavailable, "{}: {}", attempt.endpoint, curl_easy_strerror(outcome));
-  }
+Result<Received> interpret(Attempt& attempt, CURLcode outcome) {
+  const auto failure = [&](std::string_view reason, bool malformed = false) {
+    return fail(malformed ? Code::invalid : Code::unavailable, "{}: {}", attempt.endpoint, reason);
+  };
+  if (!attempt.grpc_status.empty() && attempt.grpc_status != "0")
+    return failure(attempt.grpc_message, attempt.grpc_status == std::to_string(kGrpcInvalidArgument));
+  if (outcome != CURLE_OK) return failure(curl_easy_strerror(outcome));
+  std::string& body = attempt.received;
   long status = 0;
   curl_easy_getinfo(attempt.handle.get(), CURLINFO_RESPONSE_CODE, &status);
-  Json body = Json::parse(attempt.received, nullptr, false);
-  if (!body.is_object()) return fail(Code::unavailable, "{}: HTTP status {}", attempt.endpoint, status);
-  if (status == 200) return EtcdHttp::Answer{attempt.endpoint, std::move(body)};
-  const std::string reason = body.value("message", "no reason given");
-  Code code = body.value("code", 0) == kGrpcInvalidArgument ? Code::invalid : Code::unavailable;
-  if (reason.contains("message larger than max")) code = Code::overloaded;
-  return fail(code, "{}: {}", attempt.endpoint, reason);
+  if (status != 200) {
+    const Json error = Json::parse(body, nullptr, false);
+    if (!error.is_object()) return failure(fmt::format("HTTP status {}", status));
+    return failure(error.value("message", "no reason given"), error.value("code", 0) == kGrpcInvalidArgument);
+  }
+  if (attempt.grpc) {
+    if (attempt.grpc_status.empty() || !body.starts_with(grpc_prefix(body.size() - kGrpcPrefixBytes)))
+      return failure("its answer was cut short");
+    body.erase(0, kGrpcPrefixBytes);
+  }
+  return Received{attempt.endpoint, std::move(body)};
 }
 
 }  // namespace
+
+struct EtcdHttp::Message {
+  static Message of(const etcd::Request& request) {
+    using enum etcd::Request::Kind;
+    return {.path = request.kind == range ? "/etcdserverpb.KV/Range" : "/etcdserverpb.KV/Txn",
+            .body = grpc_prefix(request.message.size()) + request.message,
+            .needs_leader = request.needs_leader || request.kind == barrier || request.kind == commit,
+            .harmless = request.kind != commit,
+            .grpc = true};
+  }
+
+  std::string path;
+  std::string body;
+  bool needs_leader = false;  // These three are as in Request.
+  bool harmless = false;
+  std::string method = "POST";
+  bool grpc = false;
+};
 
 // One caller's attempts, and the connections that they leave open for the next caller.
 class EtcdHttp::Lane {
  public:
   explicit Lane(const EtcdCredentials& credentials) : credentials_(credentials) {
     curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, 4L);
+    curl_multi_setopt(multi_, CURLMOPT_PIPELINING,
+                      CURLPIPE_NOTHING);  // A second attempt must not queue behind the first.
   }
   Lane(const Lane&) = delete;
   Lane& operator=(const Lane&) = delete;
@@ -113,21 +171,28 @@ class EtcdHttp::Lane {
     curl_multi_cleanup(multi_);
   }
 
-  void begin(const std::string& endpoint, const Request& request) {
-    Attempt& attempt = attempts_.emplace_back(endpoint, dump(request.body));
+  void begin(const std::string& endpoint, const Message& request) {
+    Attempt& attempt = attempts_.emplace_back(endpoint, request.body, request.grpc);
     CURL* handle = attempt.handle.get();
-    curl_slist_append(attempt.headers.get(), "Content-Type: application/json");
+    curl_slist_append(attempt.headers.get(),
+                      request.grpc ? "Content-Type: application/grpc" : "Content-Type: application/json");
     // With an Accept header, etcd logs a warning at every request.
     curl_slist_append(attempt.headers.get(), "Accept:");
-    if (request.needs_leader) curl_slist_append(attempt.headers.get(), "Grpc-Metadata-hasleader: true");
+    if (request.needs_leader)
+      curl_slist_append(attempt.headers.get(),
+                        request.grpc ? "hasleader: true" : "Grpc-Metadata-hasleader: true");
     curl_easy_setopt(handle, CURLOPT_URL, ("https://" + endpoint + request.path).c_str());
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_TIMEOUT, kLongestAttemptS);
-    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION,
+                     request.method == "GET" ? CURL_HTTP_VERSION_1_1 : CURL_HTTP_VERSION_2TLS);
+    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, 1L);  // See `receive_header`.
+    curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, receive_header);
+    curl_easy_setopt(handle, CURLOPT_HEADERDATA, &attempt);
     curl_easy_setopt(handle, CURLOPT_HTTPHEADER, attempt.headers.get());
     curl_easy_setopt(handle, CURLOPT_POST, 1L);
-    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method);
+    curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(attempt.body.size()));
     curl_easy_setopt(handle, CURLOPT_READFUNCTION, supply);
     curl_easy_setopt(handle, CURLOPT_READDATA, &attempt);
@@ -145,7 +210,7 @@ class EtcdHttp::Lane {
   }
 
   // The outcome of the next attempt to finish, if one does in time.
-  std::optional<Result<Answer>> next(Time until, const std::atomic<bool>& cancelled) {
+  std::optional<Result<Received>> next(Time until, const std::atomic<bool>& cancelled) {
     while (!cancelled) {
       int count = 0;
       curl_multi_perform(multi_, &count);
@@ -179,10 +244,10 @@ class EtcdHttp::Lane {
   }
 
  private:
-  std::optional<Result<Answer>> finish(const CURLMsg& done) {
+  std::optional<Result<Received>> finish(const CURLMsg& done) {
     const auto attempt =
         std::ranges::find(attempts_, done.easy_handle, [](const Attempt& each) { return each.handle.get(); });
-    std::optional<Result<Answer>> answer;
+    std::optional<Result<Received>> answer;
     if (attempt->wanted) answer = interpret(*attempt, done.data.result);
     curl_multi_remove_handle(multi_, attempt->handle.get());
     attempts_.erase(attempt);
@@ -202,26 +267,41 @@ EtcdHttp::EtcdHttp(EtcdCredentials credentials) : credentials_(std::move(credent
 
 EtcdHttp::~EtcdHttp() = default;
 
+Result<etcd::Reply> EtcdHttp::call(const std::string& endpoint, const etcd::Request& request,
+                                   Duration timeout) {
+  return etcd::parse_reply(request.kind, MT_TRY(exchange(endpoint, Message::of(request), timeout)));
+}
+
 Result<Json> EtcdHttp::post(const std::string& endpoint, const Request& request, Duration timeout) {
+  const Message message{request.path, dump(request.body), request.needs_leader, request.harmless,
+                        request.method};
+  Json answer = Json::parse(MT_TRY(exchange(endpoint, message, timeout)), nullptr, false);
+  if (!answer.is_object()) return fail(Code::unavailable, "{}: its answer is malformed", endpoint);
+  return answer;
+}
+
+Result<std::string> EtcdHttp::exchange(const std::string& endpoint, const Message& message,
+                                       Duration timeout) {
   auto lane = borrow();
-  lane->begin(endpoint, request);
+  lane->begin(endpoint, message);
   auto outcome = lane->next(Clock::now() + timeout, cancelled_);
-  lane->leave(request.harmless);
+  lane->leave(message.harmless);
   give_back(std::move(lane));
   if (!outcome) return fail(Code::unavailable, "{}: no answer", endpoint);
   return MT_TRY(*std::move(outcome)).body;
 }
 
-Result<EtcdHttp::Answer> EtcdHttp::race(const std::vector<std::string>& endpoints, const Request& request,
-                                        const Patience& patience) {
+Result<EtcdHttp::Answer> EtcdHttp::race(const std::vector<std::string>& endpoints,
+                                        const etcd::Request& request, const Patience& patience) {
   if (endpoints.empty()) return fail(Code::unavailable, "it has not started yet");
+  const Message message = Message::of(request);
   auto lane = borrow();
-  Result<Answer> answer = fail(Code::unavailable, "no member answered");
+  Result<Received> answer = fail(Code::unavailable, "no member answered");
   const auto undecided = [&] { return !cancelled_ && !answer && answer.error().code == Code::unavailable; };
   Time delayed_at = Clock::now() + kAfterSilence;
   for (std::size_t turn = 0; undecided() && Clock::now() < patience.deadline(); ++turn) {
     const std::string& endpoint = endpoints[turn % endpoints.size()];
-    if (!lane->connecting(endpoint)) lane->begin(endpoint, request);
+    if (!lane->connecting(endpoint)) lane->begin(endpoint, message);
     Time next_turn = std::min(patience.deadline(), Clock::now() + kAfterSilence);
     while (undecided()) {
       auto outcome = lane->next(next_turn, cancelled_);
@@ -237,7 +317,9 @@ Result<EtcdHttp::Answer> EtcdHttp::race(const std::vector<std::string>& endpoint
   }
   lane->leave(true);
   give_back(std::move(lane));
-  return answer;
+  const Received received = MT_TRY(std::move(answer));
+  etcd::Reply reply = MT_TRY(etcd::parse_reply(request.kind, received.body));
+  return Answer{received.endpoint, std::move(reply)};
 }
 
 // A handshake costs both ends as much as a dozen requests, so a crowd takes turns on a few connections.

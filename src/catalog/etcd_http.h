@@ -1,4 +1,5 @@
-// Requests to etcd's JSON gateway, over mutual TLS on kept-alive connections.
+// Requests to etcd, over mutual TLS on kept-alive connections. Keys are read and written by gRPC. The rare
+// requests about members use etcd's JSON gateway, which costs it several times as much.
 #pragma once
 
 #include <atomic>
@@ -11,6 +12,7 @@
 
 #include "base/json.h"
 #include "base/types.h"
+#include "catalog/etcd_messages.h"
 
 namespace microtome::catalog {
 
@@ -20,21 +22,21 @@ struct EtcdCredentials {
   std::string key_pem;
 };
 
-// Thread-safe. Calls block. A request that etcd calls malformed fails as `invalid`, one whose answer is
-// too large as `overloaded`, and any other failure is `unavailable`. An endpoint is host:port.
+// Thread-safe. Calls block. A request that etcd calls malformed fails as `invalid`, and any other failure
+// is `unavailable`. An endpoint is host:port.
 class EtcdHttp {
  public:
   struct Answer {
     std::string endpoint;
-    Json body;
+    etcd::Reply reply;
   };
 
   struct Request {
     std::string path;
     Json body = Json::object();
-    bool needs_leader = false;  // A member that has none refuses at once.
-    bool harmless = false;      // It may run on after its caller has given up.
-    const char* method = "POST";
+    bool needs_leader = false;    // A member that has none refuses at once.
+    bool harmless = false;        // It may run on after its caller has given up.
+    const char* method = "POST";  // A GET is for etcd's own pages, and a peer's port takes only HTTP/1.1.
   };
 
   struct Patience {
@@ -46,20 +48,24 @@ class EtcdHttp {
   explicit EtcdHttp(EtcdCredentials credentials);
   ~EtcdHttp();
 
-  // Sent at most once.
+  // These two send the request at most once.
+  Result<etcd::Reply> call(const std::string& endpoint, const etcd::Request& request, Duration timeout);
   Result<Json> post(const std::string& endpoint, const Request& request, Duration timeout);
 
   // For requests that may safely run many times. Asks the endpoints in turn, round and round, until one
   // answers. A slow attempt stays open while later ones start, so neither a frozen member nor a slow
   // disk uses up the timeout.
-  Result<Answer> race(const std::vector<std::string>& endpoints, const Request& request,
+  Result<Answer> race(const std::vector<std::string>& endpoints, const etcd::Request& request,
                       const Patience& patience);
 
   // Fails every call, now and later, so that a node that is stopping need not wait for a quorum.
   void cancel() { cancelled_ = true; }
 
  private:
+  struct Message;
   class Lane;
+  // The answer's body.
+  Result<std::string> exchange(const std::string& endpoint, const Message& message, Duration timeout);
   std::unique_ptr<Lane> borrow();
   void give_back(std::unique_ptr<Lane> lane);
 

@@ -91,7 +91,7 @@ class Etcd : public testing::Test {
   std::unique_ptr<catalog::Kv> kv_;
 };
 
-// etcd 3.4.16 refuses to send an answer of over 4 MiB.
+// The JSON gateway of etcd 3.4.16 would refuse an answer of over 4 MiB.
 class OtherEtcd : public Etcd {
   Result<Path> program() override {
     const char* other = std::getenv("MICROTOME_OTHER_ETCD");
@@ -113,6 +113,27 @@ TEST_F(OtherEtcd, LargeEntriesAreReadInEveryWay) {
   std::list<std::jthread> readers;  // They share barriers.
   for (const std::string& key : keys)
     readers.emplace_back([&] { EXPECT_EQ(count([&] { return kv_->read({key}); }), 1); });
+}
+
+TEST_F(OtherEtcd, TheLargestGroupKeepsEachOutcomeAndHeedsAFullCatalog) {
+  std::vector<catalog::Transaction> all(64);
+  std::vector<const catalog::Transaction*> group;
+  std::vector<bool> expected;
+  for (catalog::Transaction& one : all) {
+    for (int step = 0; step < 64; ++step) one.puts.emplace_back(fmt::format("{}/{}", group.size(), step), "");
+    expected.push_back(group.size() % 3 != 0);
+    one.guards.push_back({"absent", expected.back() ? 0 : 1});
+    group.push_back(&one);
+  }
+  const auto send = [&] { return http_.call(endpoints_[0], catalog::etcd::commit_request(group), 5s); };
+  Result<catalog::etcd::Reply> reply;
+  ASSERT_TRUE(wait_until([&] { return (reply = send()).has_value(); }, 30s));
+  EXPECT_TRUE(std::ranges::equal(reply->committed, expected));
+
+  const Json alarm{{"action", "ACTIVATE"}, {"memberID", "1"}, {"alarm", "NOSPACE"}};
+  ASSERT_TRUE(wait_until(
+      [&] { return http_.post(endpoints_[0], {"/v3/maintenance/alarm", alarm}, 5s).has_value(); }, 30s));
+  EXPECT_FALSE(send());
 }
 
 TEST_F(Etcd, KeepsAnyBytesAndHonoursGuardsAndRanges) {
@@ -138,6 +159,29 @@ TEST_F(Etcd, KeepsAnyBytesAndHonoursGuardsAndRanges) {
   ASSERT_TRUE(kv_->commit({.deletes = {"k/b"}}));
   EXPECT_TRUE(kv_->read({"k/b"}).value().empty());
   EXPECT_EQ(kv_->commit({.puts = {{"big", std::string(1600 * kKiB, 'x')}}}).error().code, Code::invalid);
+}
+
+// Each rival writes only its own key, and requires that the other's is absent.
+TEST_F(Etcd, OfTwoRivalsInACrowdOfCommitsOnlyOneWins) {
+  constexpr int kWriters = 96;
+  const auto key = [](int writer) { return fmt::format("rival/{}", writer); };
+  std::vector<Result<catalog::Revision>> outcomes(kWriters);
+  std::list<std::jthread> writers;
+  for (int writer = 0; writer < kWriters; ++writer) {
+    writers.emplace_back([&, writer] {
+      auto& outcome = outcomes[writer];
+      const catalog::Transaction own{.guards = {{key(writer ^ 1), 0}}, .puts = {{key(writer), "won"}}};
+      wait_until([&] { return (outcome = kv_->commit(own)) || outcome.error().code != Code::unavailable; },
+                 30s);
+    });
+  }
+  writers.clear();
+  Result<std::vector<catalog::Entry>> stored;
+  ASSERT_TRUE(wait_until([&] { return (stored = kv_->read(Range::under("rival/"))).has_value(); }, 30s));
+  for (int writer = 0; writer < kWriters; ++writer) {
+    EXPECT_NE(outcomes[writer].has_value(), outcomes[writer ^ 1].has_value()) << writer;
+    EXPECT_EQ(std::ranges::count(*stored, key(writer), &catalog::Entry::key), outcomes[writer] ? 1 : 0);
+  }
 }
 
 TEST_F(Etcd, ACommitWhoseReplyIsLostIsNotCalledAConflict) {

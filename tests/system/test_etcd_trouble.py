@@ -131,7 +131,7 @@ def test_scans_are_listed_and_removed_when_the_members_file_system_is_full(tmp_p
 
 
 @pytest.mark.skipif("MICROTOME_OTHER_ETCD" not in os.environ, reason="needs etcd 3.4.16")
-def test_an_etcd_that_sends_little_at_a_time_is_read_in_pieces(start_cluster, monkeypatch):
+def test_the_oldest_etcd_serves_answers_past_its_gateways_limit(start_cluster, monkeypatch):
     monkeypatch.setenv("MICROTOME_ETCD", os.environ["MICROTOME_OTHER_ETCD"])
     monkeypatch.syspath_prepend(BINARY.parents[1] / "python")
     microtome = pytest.importorskip("microtome")
