@@ -36,6 +36,12 @@ export interface Scan {
   levels: number;
   halved_axes?: string[]; // For levels 1, 2 and so on, such as "xy". One that is not listed halves all three.
   space: string | null; // What the affine leads to, if not the scanner.
+  time_points?: number;
+  times?: number[];
+  time_step?: number | null;
+  time_unit?: string | null;
+  channels?: number;
+  channel_info?: { name?: string; colour?: string; window?: DisplayWindow | null }[];
 }
 
 // The limits of docs/slice-definition.md. That on pixels is a slab's.
@@ -51,6 +57,9 @@ interface Sampling {
   slab?: SlabMode;
   thickness?: number;
   thickness_voxels?: number;
+  time?: number;
+  channel?: number;
+  channels?: number[]; // The worker makes a request of each.
 }
 
 export interface SliceRequest extends Sampling {

@@ -2,7 +2,8 @@
 
 import type { Scan } from "./api";
 import { make } from "./dom";
-import { dateOf, whose } from "./patients";
+import { NOBODY, dateOf, whose } from "./patients";
+import { nameText } from "./text";
 
 export class Banner {
   readonly element = make("header", "banner");
@@ -10,8 +11,10 @@ export class Banner {
 
   show(scan: Scan | undefined): void {
     const { modality, series_description } = scan?.attributes ?? {};
-    const study = scan ? [dateOf(scan), modality, series_description].filter(Boolean).join(" · ") : "";
-    const patient = scan ? whose(scan) : "";
+    const unknown = scan && whose(scan) === NOBODY;
+    const parts = scan ? [unknown && NOBODY, dateOf(scan), modality, series_description] : [];
+    const study = parts.filter(Boolean).join(" · ");
+    const patient = !scan ? "" : unknown ? nameText(scan.name) : whose(scan);
     if (this.shown === (this.shown = `${patient}\n${study}`)) return;
     this.element.title = this.shown.trim();
     this.element.replaceChildren(make("b", "", patient), make("span", "", study));

@@ -167,6 +167,9 @@ export class Comparison {
     const moved = viewer !== this.focused;
     this.focused = viewer;
     for (const each of [this.first, this.second]) each?.element.classList.toggle("focused", each === viewer);
+    // The two scans may need different tools, and a toolbar that shrank again would move the panes under each click.
+    const tools = find("tools", HTMLElement);
+    tools.style.minHeight = this.besideLink ? `${tools.offsetHeight}px` : "";
     if (!moved) return;
     this.refocused();
     viewer.changed();

@@ -2,6 +2,7 @@
 
 import type { DisplayWindow, SlabMode } from "./api";
 import { find, setText, toast } from "./dom";
+import { stepTime, timePoints } from "./frames";
 import type { Pane } from "./pane";
 import { removePoint, stepAlongPath } from "./path";
 import { addAtCrosshair, moveToCrosshair } from "./path_editing";
@@ -48,6 +49,7 @@ const BUTTON_KEYS: Record<string, string> = {
   a: "as-stored",
   i: "invert",
   j: "next-ruler",
+  k: "play",
   l: "together",
   u: "other-scan",
   x: "crosshair",
@@ -82,7 +84,7 @@ const ZOOM_KEYS: Record<string, number> = { "+": 1.25, "=": 1.25, "-": 0.8 };
 
 /** Preset 0 is the scan's own window. */
 function applyPreset(view: View, space: Space, index: number): void {
-  const { centre, width } = PRESETS[index - 1] ?? defaultWindow(space.scan);
+  const { centre, width } = PRESETS[index - 1] ?? defaultWindow(space.scan, view.channel);
   view.window = { centre, width };
 }
 
@@ -93,7 +95,8 @@ function typeIn(input: HTMLInputElement): void {
 
 function savePng(space: Space, pane: Pane, href: string): void {
   const version = String(pane.shown?.picture.version ?? space.scan.version);
-  const download = `${space.scan.name}-v${version}-${pane.name}.png`;
+  const time = timePoints(space.scan) > 1 ? `-t${(pane.shown?.shot.qualities[0].time ?? 0) + 1}` : "";
+  const download = `${space.scan.name}-v${version}-${pane.name}${time}.png`;
   Object.assign(document.createElement("a"), { download, href }).click();
 }
 
@@ -120,6 +123,7 @@ function keyAction(key: string, shifted: boolean, viewer: Viewer): Action | null
       view.only &&= viewer.active?.name ?? null;
     };
   }
+  if (key.toLowerCase() === "t") return (view, { scan }) => stepTime(view, scan, shifted ? -1 : 1);
   const adjust = WINDOW_KEYS[key.toLowerCase()];
   if (adjust) return (view) => (view.window = adjust(view.window, shifted ? -1 : 1));
   const place = PLACING_KEYS[key.toLowerCase()];
@@ -205,7 +209,7 @@ export class Controls {
     // Otherwise the arrow keys would stay with the last menu or field used.
     const release = (): void => (document.activeElement as HTMLElement | null)?.blur();
     for (const type of ["wheel", "pointerdown"]) find("sides", HTMLElement).addEventListener(type, release);
-    for (const menu of [this.preset, this.slab]) {
+    for (const menu of [this.preset, this.slab, find("channel", HTMLSelectElement)]) {
       // A choice by keyboard may take several keys, so the menu keeps them until Escape or a sideways arrow.
       let keyed = false;
       menu.addEventListener("pointerdown", () => (keyed = false));
@@ -251,7 +255,7 @@ export class Controls {
     for (const flag of TOGGLES) press(flag, view[flag]);
     press("enlarge", view.only !== null);
     const { width, centre } = windowText(view.window);
-    const preset = [defaultWindow(space.scan), ...PRESETS]
+    const preset = [defaultWindow(space.scan, view.channel), ...PRESETS]
       .map(windowText)
       .findIndex((each) => each.centre === centre && each.width === width);
     for (const [id, text] of Object.entries({

@@ -49,7 +49,12 @@ function reach({ space, thickness }: Shot, middle: Vec, normal: Vec): [number, n
 }
 
 /** Moves a point along the normal of a MIP or MinIP, onto what the slab shows there. Null if nothing stands out. */
-export async function findInSlab(token: string, shot: Shot, point: Vec): Promise<Vec | null> {
+export async function findInSlab(
+  token: string,
+  shot: Shot,
+  point: Vec,
+  frame: Pick<SliceRequest, "time" | "channel">,
+): Promise<Vec | null> {
   const { space, slab, right, down } = shot;
   const normal = normalOf(shot);
   const middle = along(point, normal, -depthOf(shot, point));
@@ -69,6 +74,7 @@ export async function findInSlab(token: string, shot: Shot, point: Vec): Promise
     interp: "nearest",
     level: 0,
     slab,
+    ...frame,
   };
   const layers = { samples: 2 * side + 1, w: space.directionToVoxels(scale(down, aim / side)) };
   const sign = Math.sign(space.scan.slope) * (slab === "min" ? -1 : 1);

@@ -1,6 +1,7 @@
 // The request that cuts a label scan at the very points at which another request cuts the image.
 
 import type { AnyRequest, CurveRequest, SliceRequest } from "./api";
+import { timePoints } from "./frames";
 import type { Space } from "./space";
 import { dot, subtract, vec, type Vec } from "./vector";
 import { MergeError, type Merger } from "./worker/merger";
@@ -11,6 +12,10 @@ export interface Spaces {
 }
 
 const moved = ({ image, labels }: Spaces, voxel: Vec): Vec => labels.toVoxel(image.toWorld(voxel));
+
+/** An overlay has one time point, which serves for all of the image's, or as many as the image. */
+export const timeOfLabels = (time: number | undefined, { scan }: Space): number | undefined =>
+  timePoints(scan) > 1 ? time : undefined;
 
 /** An overlay is never blended. The levels of one that is not of labels are averages, which dim a small hot spot. */
 function sampling(

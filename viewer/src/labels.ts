@@ -2,6 +2,7 @@
 
 import { describeScan, type Failure, type Scan } from "./api";
 import { differ, otherPatients } from "./attributes";
+import { channelCount, timePoints } from "./frames";
 import type { Scans } from "./scans";
 import { Space } from "./space";
 import { dimensions, nameText, sentence } from "./text";
@@ -24,6 +25,9 @@ function sameGrid(a: Space, b: Space): boolean {
 /** Why the labels cannot be laid over the image, if that is so. */
 function mismatch(image: Space, labels: Space): string | null {
   if (labels.scan.type === "rgb8") return "it holds colours, and a label is one number";
+  if (channelCount(labels.scan) > 1) return `it has ${channelCount(labels.scan)} channels`;
+  if (![1, timePoints(image.scan)].includes(timePoints(labels.scan)))
+    return `it has ${timePoints(labels.scan)} time points, and the image has ${timePoints(image.scan)}`;
   const one = (has: boolean): string => (has ? "the image" : "the label scan");
   if (image.unit !== labels.unit) return `the spacing of ${one(image.unit === "voxels")} is unknown`;
   if (image.oriented !== labels.oriented) return `the orientation of ${one(!image.oriented)} is unknown`;

@@ -1,6 +1,7 @@
 // A view as the fragment of a link. A fragment never reaches a server, and never holds the token.
 
 import type { Scan } from "./api";
+import { MAX_CHANNELS, channelCount, chooseChannel, inkOf, mayMix, timePoints, type Ink } from "./frames";
 import { MAX_POINTS } from "./path";
 import type { Space } from "./space";
 import { clamp, length, subtract, type Vec } from "./vector";
@@ -55,6 +56,14 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
     link.set("opacity", join(view.opacity));
     if (view.heat) link.set("heat", join(...view.heat));
   }
+  if (view.time > 0) link.set("time", join(view.time));
+  if (channelCount(scan) > 1) {
+    link.set("channel", join(view.channel));
+    for (const channel of view.mixed ? view.channels : []) {
+      const { colour, window } = inkOf(scan, view, channel);
+      link.append("mix", `${join(channel, window.centre, window.width)}_${colour.slice(1)}`);
+    }
+  }
   return link.toString().replaceAll("%2C", ",");
 }
 
@@ -72,8 +81,28 @@ export function versionOf(link: URLSearchParams, key = "version"): number | unde
   return numbers(link.get(key), 1)?.find((version) => Number.isSafeInteger(version) && version > 0);
 }
 
+/** A link that names its channel shows it in grey, unless it has a `mix` too. */
+function applyFrames(link: URLSearchParams, view: View, scan: Scan): void {
+  const below = (count: number) => (index: number) => Number.isInteger(index) && index >= 0 && index < count;
+  view.time = numbers(link.get("time"), 1)?.find(below(timePoints(scan))) ?? 0;
+  const mix = new Map<number, Ink>();
+  for (const text of mayMix(scan) ? link.getAll("mix").slice(0, MAX_CHANNELS) : []) {
+    const [, list = null, colour = ""] = /^(.*)_([\da-f]{6})$/i.exec(text) ?? [];
+    const [channel = -1, centre = 0, width = 0] = numbers(list, 3) ?? [];
+    if (below(channelCount(scan))(channel) && width > 0)
+      mix.set(channel, { colour: `#${colour}`, window: { centre, width } });
+  }
+  const chosen = numbers(link.get("channel"), 1)?.find(below(channelCount(scan))) ?? [...mix.keys()][0];
+  if (chosen === undefined) return;
+  [view.mixed, view.inks] = [mix.size > 0, Object.fromEntries(mix)];
+  if (view.mixed) view.channels = [...mix.keys()];
+  view.window = inkOf(scan, { ...view, channel: -1 }, view.channel).window;
+  chooseChannel(view, scan, chosen);
+}
+
 /** Changes `view` to what the link says. Parts that are missing or malformed stay as they are. */
 function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
+  applyFrames(link, view, scan);
   const at = numbers(link.get("at"), 3);
   if (at) view.cursor = vectorAt(at, 0);
   const [centre = 0, width = 0] = numbers(link.get("window"), 2) ?? [];

@@ -3,6 +3,7 @@
 import type { Scan, ScanPage } from "./api";
 import { description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
+import { channelCount, timePoints } from "./frames";
 import type { Login } from "./login";
 import type { Rows } from "./rows";
 import type { Scans } from "./scans";
@@ -91,6 +92,8 @@ export class ScanList {
     const facts = {
       Version: String(scan.version),
       Voxels: `${dimensions(scan)}, ${scan.type}`,
+      ...(timePoints(scan) > 1 && { "Time points": String(timePoints(scan)) }),
+      ...(channelCount(scan) > 1 && { Channels: String(channelCount(scan)) }),
       Spacing: spacing === undefined ? "unknown" : `${spacing} mm`,
       ...(scan.unit && { Unit: scan.unit }),
       ...(scan.space && { Coordinates: scan.space }),

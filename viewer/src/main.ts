@@ -4,6 +4,7 @@ import { Comparison } from "./comparison";
 import { Controls } from "./controls";
 import { find, setText } from "./dom";
 import { Elsewhere } from "./elsewhere";
+import { FrameTools } from "./frame_tools";
 import { ScanList } from "./list";
 import { Login } from "./login";
 import { Rows } from "./rows";
@@ -38,6 +39,7 @@ const comparison: Comparison = new Comparison(
     },
     drawn: () => {
       controls.refresh();
+      frameTools.refresh();
       comparison.refresh();
       drawStatus(comparison.pointed.report());
       const problems = comparison.viewers.map(({ labels }) => labels.problem);
@@ -62,6 +64,7 @@ const rows = new Rows(login, {
 const list = new ScanList(login, scans, rows);
 const studies = new Studies(login, scans, rows, openBeside);
 const controls = new Controls(comparison, saveLink);
+const frameTools = new FrameTools(comparison);
 const elsewhere = new Elsewhere(login, () => comparison.focused.open?.space.scan);
 
 function describeFocused(): void {

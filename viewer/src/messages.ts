@@ -1,6 +1,7 @@
 // What the page and its worker say to each other.
 
-import type { DisplayWindow, Failure, Pixels, Scan, SliceRequest } from "./api";
+import type { Failure, Pixels, Scan, SliceRequest } from "./api";
+import type { Inks } from "./frames";
 import type { Plan, Qualities, Quality } from "./quality";
 import type { Stack } from "./stack";
 import type { Vec } from "./vector";
@@ -14,8 +15,7 @@ export interface Order extends Plan {
   focus: Vec; // The voxel that the reader is probably looking at.
 }
 
-export interface Greys {
-  window: DisplayWindow;
+export interface Greys extends Inks {
   invert: boolean;
   opacity: number; // Of the overlay.
   heat: [number, number] | null; // As in View.
@@ -54,7 +54,7 @@ export interface Picture {
 export interface Reading {
   id: number;
   version: number;
-  pixels: Pixels;
+  pixels: Pixels[]; // Of each channel that was asked for.
   labels: Pixels | null;
   confirmed: boolean; // The cluster has lately told the gateway that both scans are current.
 }

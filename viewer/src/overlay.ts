@@ -3,6 +3,7 @@
 import type { AnyRequest, Scan } from "./api";
 import { description } from "./attributes";
 import { wrap } from "./caption";
+import { channelName, inkOf, timePoints, timeText, type Inks } from "./frames";
 import type { Picture } from "./messages";
 import { COARSENINGS, EXACT, PREVIEW } from "./quality";
 import { cssColour, heatColour, heatRange } from "./palette";
@@ -198,6 +199,7 @@ function planeCaptions(
 ): Caption[] {
   const { space, slab } = shot;
   const lines: Caption[] = [[planeName(shot, pane).toUpperCase(), { colour: COLOURS[pane], bold: true }]];
+  if (timePoints(space.scan) > 1) lines.push([timeText(space.scan, shot.qualities[EXACT].time ?? 0)]);
   if (shot.line) {
     lines.push([`Length ${distance(shot.line.length, space.unit)}`], [`Turned ${short(shot.angle, 4)}°`]);
     if (view.slab !== "none") lines.push(["Thin slice: no slab", { colour: AMBER }]);
@@ -260,9 +262,22 @@ function skipsVoxels(request: AnyRequest): boolean {
   return (slab === "max" || slab === "min") && Math.max(largest(u), largest(v)) > 1;
 }
 
+/** The bold one is that of the window below. A dark colour is lightened, so that it can be read on black. */
+function channelCaptions({ space: { scan }, qualities }: Shot, greys: Inks): Caption[] {
+  return (qualities[EXACT].channels ?? []).map((channel) => {
+    const parts = inkOf(scan, greys, channel).colour.match(/\w\w/g) ?? [];
+    const colour = `rgb(${parts.map((part) => 90 + (165 * parseInt(part, 16)) / 255).join(" ")})`;
+    return [
+      channelName(scan, channel),
+      { colour: greys.mixed ? colour : TEXT, bold: channel === greys.channel },
+    ];
+  });
+}
+
 function displayCaptions(shot: Shot, { level, coarse, quality, greys, labels }: Picture): Caption[] {
   const { width, centre } = windowText(greys.window);
   const lines: Caption[] = [
+    ...channelCaptions(shot, greys),
     [`W ${width}  L ${centre}${greys.invert ? "  Inverted" : ""}`],
     [`Zoom ${short(shot.zoom, 3)}×`],
   ];

@@ -1,6 +1,7 @@
 // How two scans that are side by side move together.
 
 import { differ, otherPatients } from "./attributes";
+import { timePoints } from "./frames";
 import type { Space } from "./space";
 import { add, type Vec } from "./vector";
 import { PANES, slabModes, type Open, type View } from "./view";
@@ -19,8 +20,8 @@ export function shareAFrame({ scan: a, oriented }: Space, { scan: b }: Space): b
 }
 
 /** All of a view that `follow` passes on. */
-export const placeOf = ({ cursor, cameras, slab, thickness, window }: View): string =>
-  JSON.stringify([cursor, cameras, slab, thickness, window]);
+export const placeOf = ({ cursor, cameras, slab, thickness, window, time }: View): string =>
+  JSON.stringify([cursor, cameras, slab, thickness, window, time]);
 
 /** Gives `to` the same planes, `offset` away, at the same millimetres to a pixel. */
 export function follow(from: Open, to: Open, offset: Vec): void {
@@ -32,6 +33,10 @@ export function follow(from: Open, to: Open, offset: Vec): void {
   }
   if (slabModes(to.space.scan).includes(from.view.slab))
     [to.view.slab, to.view.thickness] = [from.view.slab, from.view.thickness];
+  if (timePoints(to.space.scan) === timePoints(from.space.scan)) {
+    const { time, timeStep } = from.view;
+    if (time !== to.view.time) Object.assign(to.view, { time, timeStep, playing: false });
+  }
   // Only Hounsfield units mean the same in any two scans.
   if ([from, to].every(({ space }) => space.scan.unit === "HU")) to.view.window = { ...from.view.window };
 }

@@ -91,6 +91,11 @@ export class Pane {
     return !this.element.hidden && Math.min(...this.size) > 0;
   }
 
+  /** Whether it has drawn all that it has ordered. */
+  get caughtUp(): boolean {
+    return !this.visible || (this.source.ready && this.asked.length === 0 && !this.fresh && !this.failure);
+  }
+
   measure(): void {
     this.size = [this.element.clientWidth, this.element.clientHeight];
   }
@@ -327,15 +332,12 @@ export class Pane {
   }
 }
 
-export function sameGreys(a: Greys, b: Greys): boolean {
-  return (
-    a.invert === b.invert &&
-    a.opacity === b.opacity &&
-    String(a.heat) === String(b.heat) &&
-    a.window.centre === b.window.centre &&
-    a.window.width === b.window.width
-  );
+export function greysOf({ window, invert, opacity, heat, channel, inks, mixed }: Greys): Greys {
+  return { window, invert, opacity, heat, channel, inks, mixed };
 }
+
+export const sameGreys = (a: Greys, b: Greys): boolean =>
+  JSON.stringify(greysOf(a)) === JSON.stringify(greysOf(b));
 
 function resize(canvas: HTMLCanvasElement, width: number, height: number): void {
   if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });

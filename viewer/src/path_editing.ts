@@ -31,9 +31,11 @@ async function settle({ view, shot, token }: Placing, index: number, before?: Ve
   const point = view.path[index];
   if (!point || shot.slab === "none" || !inSlice(shot, point, true)) return;
   unplaced.add(point);
+  const [{ time }, { channel }] = [shot.qualities[0], view];
   let found = before;
   try {
-    found = (await findInSlab(token, shot, point)) ?? point;
+    found =
+      (await findInSlab(token, shot, point, { ...(time && { time }), ...(channel && { channel }) })) ?? point;
     if (found === point)
       toast("Nothing stands out in the slab there, so check this point's depth in another pane.");
   } catch (error) {

@@ -4,6 +4,8 @@ import type { Scan } from "./api";
 import { PATIENT_KEYS, differ, otherNames, otherPatients } from "./attributes";
 import { nameText } from "./text";
 
+export const NOBODY = "Patient not recorded";
+
 /** `doubt` is empty only if the two are known to be of one patient. */
 export interface Kinship {
   strangers: boolean;
@@ -22,7 +24,7 @@ export function kinship(a: Scan, b: Scan): Kinship {
 export function whose({ attributes: { patient_name, patient_id, pseudonym } }: Scan): string {
   const name = patient_name?.replace(/\^+/, ", ").replace(/\^+/g, " ");
   const id = patient_id ? `ID ${patient_id}` : pseudonym && `Patient ${pseudonym}`;
-  return nameText([name, id].filter(Boolean).join(" · ")) || "Patient not recorded";
+  return nameText([name, id].filter(Boolean).join(" · ")) || NOBODY;
 }
 
 export const dateOf = ({ attributes }: Scan): string => attributes.study_date ?? attributes.series_date ?? "";

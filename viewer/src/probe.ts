@@ -3,12 +3,14 @@
 // a new version or a removed scan, be it the image or its labels.
 
 import type { Failure } from "./api";
+import { frameOf } from "./frames";
 import { SILENT_AFTER_MS, type Reading } from "./messages";
 import type { Source } from "./source";
 import type { Space } from "./space";
 import type { Spot } from "./spot";
 import { realValue } from "./text";
 import type { Vec } from "./vector";
+import type { Open } from "./view";
 
 const REPEAT_MS = 1000;
 const TRUSTED_MS = SILENT_AFTER_MS + REPEAT_MS; // A reading's word on the version lasts this long.
@@ -41,10 +43,11 @@ export class Probe {
     source: Source,
     scan: string,
     minVersion: number,
-    space: Space | null,
+    open: Open | null,
     labels: Space | null,
     spot: Spot | null,
   ): void {
+    const [space, frame] = [open?.space, open && frameOf(open.space.scan, open.view)];
     const voxel = (spot && space?.voxelAt(spot.point)) ?? OUTSIDE;
     const label = spot?.labelVoxel ?? OUTSIDE;
     const key = JSON.stringify([
@@ -55,6 +58,7 @@ export class Probe {
       labels?.scan.name,
       labels?.scan.version,
       label,
+      frame,
     ]);
     const now = performance.now();
     if (key !== this.key) this.answer = null;
@@ -81,7 +85,7 @@ export class Probe {
       scan,
       minVersion,
       labelVoxel,
-      request: { ...plane, interp: "nearest", level: 0 },
+      request: { ...plane, ...(origin !== OUTSIDE && frame), interp: "nearest", level: 0 },
     });
   }
 
@@ -117,7 +121,8 @@ export class Probe {
     const voxel = space.voxelAt(point);
     if (!voxel) return { position, voxel: "outside the scan", value: "–" };
     const current = this.answer?.version === space.scan.version ? this.answer : null;
-    const value = current ? realValue(space.scan, current.pixels) : (this.failure?.error ?? "…");
+    const values = current?.pixels.map((each) => realValue(space.scan, each));
+    const value = values?.join(", ") ?? this.failure?.error ?? "…";
     return { position, voxel: voxel.join(", "), value };
   }
 

@@ -11,6 +11,7 @@ import {
   type SliceRequest,
 } from "./api";
 import { coarsened, type Plan } from "./quality";
+import { frameOf } from "./frames";
 import type { Centreline } from "./path";
 import { planQualities } from "./preview";
 import type { Space } from "./space";
@@ -64,12 +65,20 @@ function viewportFor(screen: Point, planes: number): Point {
   return [Math.max(1, Math.floor(screen[0] * share)), Math.max(1, Math.floor(screen[1] * share))];
 }
 
-function sampling(view: View, space: Space, normal?: Vec): Pick<AnyRequest, "interp" | "level"> {
+function sampling(
+  view: View,
+  space: Space,
+  normal?: Vec,
+): Pick<AnyRequest, "interp" | "level" | "time" | "channels"> {
   return {
+    ...frameOf(space.scan, view),
     interp: view.smooth && !space.scan.labels ? "auto" : "nearest",
     level: view.fullResolution || keepsSlicesApart(space, normal) ? 0 : "auto",
   };
 }
+
+/** A loop never rests, so it would never sharpen. It slows down instead. */
+const mayCoarsen = ({ fullResolution, playing }: View): boolean => !fullResolution && !playing;
 
 /** At a zoom of 1, the whole path fits. */
 export function planCurvedShot(
@@ -94,7 +103,7 @@ export function planCurvedShot(
   const stretched = columns < screen[0] || rows < screen[1];
   const exact = pitch / (stretched ? Math.min(columns / size[0], rows / size[1]) : density);
   const preview = (factor: number): CurveRequest =>
-    request(Math.max(exact, voxel) * (view.fullResolution ? 1 : factor));
+    request(Math.max(exact, voxel) * (mayCoarsen(view) ? factor : 1));
   const place = { space, size, right, down, line, angle: view.angle, middle, pitch, zoom };
   const qualities = [request(exact), preview(1), ...coarsened(preview)] as const;
   return { ...place, slab: "none", thickness: 0, stretched, qualities, stored: null, stack: null };
@@ -121,7 +130,7 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
     ...sampling(view, space, normal),
     ...(slab !== "none" && { slab, [space.unit === "mm" ? "thickness" : "thickness_voxels"]: thickness }),
   };
-  const plan = planQualities(request, space.scan.dims, !view.fullResolution);
+  const plan = planQualities(request, space.scan.dims, mayCoarsen(view));
   const [axis, forward] = [space.layerAxis(normal), space.directionToVoxels(normal)];
   const step = scale(forward, axis === undefined ? space.step(normal) : 1 / Math.abs(forward[axis]));
   return {
@@ -138,7 +147,11 @@ export function planShot(view: View, space: Space, pane: PaneName, size: Point, 
     thickness,
     stretched: width < screen[0] || height < screen[1],
     ...plan,
-    stack: keepsSlicesApart(space, normal) ? planStack(request, planes, step, plan, space.scan.dims) : null,
+    // Each time point has a stack of its own, which is not worth loading for a reader who is passing through time.
+    stack:
+      view.timeStep === 0 && keepsSlicesApart(space, normal)
+        ? planStack(request, planes, step, plan, space.scan.dims)
+        : null,
     // The labels' voxels may be finer than the image's, so the exact slice cannot be made from the preview.
     ...(view.labels !== null && { stored: null }),
   };

@@ -1,5 +1,6 @@
 // The earlier states of a view's rulers and path.
 
+import { unplaced } from "./path";
 import type { View } from "./view";
 
 type Marks = Pick<View, "rulers" | "path" | "chosen">;
@@ -22,9 +23,14 @@ export class History {
     return this.now > 0;
   }
 
+  /** A point whose depth is still being read is half an edit. */
+  private get settled(): boolean {
+    return !this.view.path.some((point) => unplaced.has(point));
+  }
+
   /** Takes whatever has changed since the last call as one step. */
   record(): void {
-    if (keyOf(this.view) === keyOf(this.states[this.now] ?? this.view)) return;
+    if (!this.settled || keyOf(this.view) === keyOf(this.states[this.now] ?? this.view)) return;
     this.states.splice(this.now + 1, Infinity, copyOf(this.view));
     if (this.states.length > MAX_STEPS) this.states.shift();
     this.now = this.states.length - 1;
@@ -34,7 +40,7 @@ export class History {
   step(by: -1 | 1): void {
     this.record();
     const state = this.states[this.now + by];
-    if (!state) return;
+    if (!state || !this.settled) return;
     this.now += by;
     Object.assign(this.view, copyOf(state));
   }

@@ -1,6 +1,7 @@
 // What the reader has chosen to look at, and the ways to change it. A link saves exactly this.
 
 import type { DisplayWindow, Scan, SlabMode } from "./api";
+import { channelCount, initialFrames, stepTime, type Frames } from "./frames";
 import type { Space } from "./space";
 import {
   add,
@@ -33,10 +34,9 @@ export interface Camera extends Basis {
   zoom: number; // At 1 the whole scan fits.
 }
 
-export interface View {
+export interface View extends Frames {
   cursor: Vec; // All four planes pass through it.
   cameras: Record<PaneName, Camera>;
-  window: DisplayWindow;
   invert: boolean;
   smooth: boolean;
   crosshair: boolean;
@@ -83,8 +83,9 @@ export const normalOf = (basis: Basis): Vec => cross(basis.right, basis.down);
 export const slabModes = ({ labels }: Scan): SlabMode[] =>
   labels ? ["none", "max", "min"] : ["none", "max", "min", "mean"];
 
-export function defaultWindow(scan: Scan): DisplayWindow {
-  if (scan.window && scan.type !== "rgb8") return { ...scan.window };
+export function defaultWindow(scan: Scan, channel = 0): DisplayWindow {
+  const own = (channelCount(scan) > 1 ? scan.channel_info?.[channel]?.window : null) ?? scan.window;
+  if (own && scan.type !== "rgb8") return { centre: own.centre, width: own.width };
   const [low, high] = {
     uint8: [0, 255],
     rgb8: [0, 255],
@@ -110,7 +111,7 @@ export function initialView(space: Space): View {
       oblique: camera("oblique"),
       curved: { ...camera("curved"), centre: [0, 0, 0] },
     },
-    window: defaultWindow(space.scan),
+    ...initialFrames(space.scan, defaultWindow(space.scan)),
     invert: space.scan.inverted,
     smooth: !space.scan.labels,
     crosshair: true,
@@ -187,9 +188,16 @@ function slide(space: Space, from: Vec, forward: Vec, distance: number): Vec | n
 
 /**
  * The views that will probably follow one whose crosshair was last at `from`: further the same way if a pane's
- * plane was scrolled, and on both sides if the scan has just been opened.
+ * plane was scrolled or time was stepped, and on both sides if the scan has just been opened.
  */
 export function viewsAhead(view: View, space: Space, pane: PaneName, from: Vec | null): View[] {
+  if (view.timeStep !== 0) {
+    return [1, 2, 3].map((steps) => {
+      const next = { ...view };
+      stepTime(next, space.scan, steps * view.timeStep);
+      return next;
+    });
+  }
   if (pane === "curved") return [];
   const normal = normalOf(view.cameras[pane]);
   const moved = subtract(view.cursor, from ?? view.cursor);

@@ -9,9 +9,8 @@ import { Labels } from "./labels";
 import { encodeLink, followLink, versionOf } from "./link";
 import { PROBE_PANE, type Greys, type Removal } from "./messages";
 import { heatRange } from "./palette";
-import { Pane, sameGreys, type Standing } from "./pane";
+import { Pane, greysOf, sameGreys, type Standing } from "./pane";
 import type { Kinship } from "./patients";
-import { unplaced } from "./path";
 import { Probe } from "./probe";
 import type { Scans } from "./scans";
 import type { Point } from "./shot";
@@ -228,15 +227,11 @@ export class Viewer {
     if (this.open) {
       const { view, space } = this.open;
       if (!this.greys || !sameGreys(this.greys, view)) {
-        this.greys = {
-          window: { ...view.window },
-          invert: view.invert,
-          opacity: view.opacity,
-          heat: view.heat,
-        };
+        this.greys = structuredClone(greysOf(view));
         this.source.send({ type: "greys", greys: this.greys });
       }
       const from = this.cursor;
+      if (from && String(from) !== String(view.cursor) && !view.playing) view.timeStep = 0;
       const next = (): View[] => viewsAhead(view, space, view.only ?? this.active?.name ?? "axial", from);
       this.cursor = view.cursor;
       const curved = this.tool === "path" || view.path.length > 0;
@@ -259,14 +254,7 @@ export class Viewer {
     this.spot = this.probed();
     if (this.name !== null) {
       const minVersion = Math.max(this.linkedVersion, this.scans.floor(this.name));
-      this.probe.ask(
-        this.source,
-        this.name,
-        minVersion,
-        this.open?.space ?? null,
-        this.labels.space,
-        this.spot,
-      );
+      this.probe.ask(this.source, this.name, minVersion, this.open, this.labels.space, this.spot);
     }
     if (this.drawing) return;
     this.drawing = true;
@@ -275,7 +263,7 @@ export class Viewer {
 
   private afterInput({ view, space }: Open): void {
     if (this.history?.view !== view) this.history = new History(view);
-    if (!this.dragged && !view.path.some((point) => unplaced.has(point))) this.history.record();
+    if (!this.dragged) this.history.record();
     // Beside a linked scan, the pane that the reader moved has decided for both.
     if (!this.cursor || this.cursor === view.cursor || !this.element.classList.contains("focused")) return;
     for (const pane of this.panes) {

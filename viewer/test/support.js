@@ -39,5 +39,6 @@ export function ct({ dims = [512, 512, 324], shear = 0, version = 1 } = {}) {
     intercept: 0,
     affine,
     labels: false,
+    attributes: {},
   });
 }

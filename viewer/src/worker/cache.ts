@@ -6,7 +6,10 @@ const MAX_BYTES = 256 << 20;
 const ENTRY_BYTES = 1 << 10; // The key and the objects, which bound the number of tiny slices.
 
 export const weight = (slice: Slice): number =>
-  slice.pixels.byteLength + slice.inside.byteLength + (slice.labels ? weight(slice.labels) : ENTRY_BYTES);
+  slice.pixels.byteLength +
+  slice.inside.byteLength +
+  (slice.labels ? weight(slice.labels) : ENTRY_BYTES) +
+  (slice.further ?? []).reduce((sum, each) => sum + weight(each), 0);
 
 export class Cache {
   private readonly slices = new Map<string, Slice>(); // The least recently used comes first.

@@ -20,6 +20,7 @@ export function crop(slice: Slice, left: number, top: number, width: number, hei
     inside,
     width,
     height,
+    further: slice.further?.map((each) => crop(each, left, top, width, height)),
     labels: slice.labels && crop(slice.labels, left, top, width, height),
   };
 }

@@ -1,27 +1,27 @@
-// Asks for the labels of each slice too, at the same pixels, and gives the two as one. So a picture never has
-// the labels of another plane.
+// Asks for all that one picture needs, at the same pixels, and gives it as one slice: its channels, and the scan
+// that is drawn over it. So a picture never has parts of two planes, or of two versions.
 
 import type { AnyRequest, Failure, Scan } from "../api";
-import { curveOfLabels, planeOfLabels, type Spaces } from "../label_request";
+import { curveOfLabels, planeOfLabels, timeOfLabels, type Spaces } from "../label_request";
 import { Space } from "../space";
 import type { Bandwidth } from "./bandwidth";
 import type { Merger } from "./merger";
 import { Stream, type RequestOptions, type Slice, type StreamEvents, type Unfinished } from "./stream";
 
-const FIRST_LABEL_LANE = 16;
+const LANES = 16; // The overlay and each further channel have so many of their own.
 
-interface Pair {
-  ids: [image: number, labels: number];
-  scan: Scan; // Of the labels.
-  image?: Slice;
-  labels?: Slice;
+interface Group {
+  ids: number[]; // The channels', and then the overlay's.
+  overlay: Scan | undefined;
+  slices: Map<number, Slice | null>;
+  failed: boolean;
 }
 
 export class Layers {
   private readonly stream: Stream;
   private spaces: Spaces | null = null;
   private merger: Merger | null = null; // There before the stream is ready.
-  private readonly pairs = new Map<number, Pair>(); // By each of their ids, until its request has ended.
+  private readonly groups = new Map<number, Group>(); // By each of their ids, until all have ended.
 
   constructor(
     token: string,
@@ -35,7 +35,7 @@ export class Layers {
       slice: this.onSlice.bind(this),
       failure: this.onFailure.bind(this),
       lost: (reason) => {
-        this.pairs.clear();
+        this.groups.clear();
         events.lost(reason);
       },
     });
@@ -66,65 +66,80 @@ export class Layers {
     options: RequestOptions,
     ofLabels?: AnyRequest,
   ): number {
-    const id = this.stream.request(lane, scan, request, options);
-    if (!this.spaces || !this.merger || !this.ready) return id;
-    const { labels } = this.spaces;
-    const other =
-      ofLabels ??
-      ("path" in request
-        ? curveOfLabels(request, this.spaces, this.merger)
-        : planeOfLabels(request, this.spaces));
-    const pair: Pair = {
-      scan: labels.scan,
-      ids: [
-        id,
-        this.stream.request(FIRST_LABEL_LANE + lane, labels.scan.name, other, { urgency: options.urgency }),
-      ],
+    const { channels = [undefined], ...plane } = request;
+    const ids = channels.map((channel, k) =>
+      this.stream.request(lane + (k && k + 1) * LANES, scan, { ...plane, channel }, options),
+    );
+    const { spaces, merger } = this;
+    const overlaid = this.ready && spaces && merger;
+    if (overlaid) {
+      const cut =
+        ofLabels ?? ("path" in plane ? curveOfLabels(plane, spaces, merger) : planeOfLabels(plane, spaces));
+      const other = { ...cut, time: timeOfLabels(plane.time, spaces.labels) };
+      ids.push(
+        this.stream.request(LANES + lane, spaces.labels.scan.name, other, { urgency: options.urgency }),
+      );
+    }
+    const group: Group = {
+      ids,
+      overlay: overlaid ? spaces.labels.scan : undefined,
+      slices: new Map(),
+      failed: false,
     };
-    for (const each of pair.ids) this.pairs.set(each, pair);
-    return id;
+    if (ids.length > 1) for (const id of ids) this.groups.set(id, group);
+    return ids[0] ?? 0;
   }
 
   cancel(id: number): void {
-    for (const each of this.pairs.get(id)?.ids ?? [id]) this.stream.cancel(each);
+    for (const each of this.groups.get(id)?.ids ?? [id]) this.stream.cancel(each);
   }
 
   hurry(id: number): void {
-    for (const each of this.pairs.get(id)?.ids ?? [id]) this.stream.hurry(each);
+    for (const each of this.groups.get(id)?.ids ?? [id]) this.stream.hurry(each);
   }
 
-  /** As Stream.unfinished, but nothing where the pixels would lack their labels. */
+  /** As Stream.unfinished, but nothing where the pixels would lack their labels or channels. */
   unfinished(id: number): Unfinished | undefined {
-    return this.spaces ? undefined : this.stream.unfinished(id);
+    return this.spaces || this.groups.has(id) ? undefined : this.stream.unfinished(id);
   }
 
   private onSlice(slice: Slice): void {
-    const pair = this.pairs.get(slice.id);
-    if (!pair) {
+    const group = this.ended(slice.id, slice);
+    if (!group) {
       this.events.slice(slice);
       return;
     }
-    pair[slice.id === pair.ids[0] ? "image" : "labels"] = slice;
-    const { image, labels } = pair;
-    if (!image || !labels) return;
-    for (const id of pair.ids) this.pairs.delete(id);
+    const slices = group.ids.flatMap((id) => group.slices.get(id) ?? []);
+    if (slices.length < group.ids.length) return;
+    const labels = group.overlay && slices.pop();
+    const [first = slice, ...further] = slices;
     // The page has heard of any other version, and is about to ask again.
     const { name, version } = this.spaces?.labels.scan ?? {};
-    if (labels.scan === name && labels.version === version) this.events.slice({ ...image, labels });
+    if (labels && (labels.scan !== name || labels.version !== version)) return;
+    if (further.every((each) => each.version === first.version))
+      this.events.slice({ ...first, further, labels });
   }
 
-  /** A pair fails as one. Whatever comes of its other request has an id that nobody waits for. */
+  /** A group fails as one. */
   private onFailure(failure: Failure): void {
-    const pair = this.pairs.get(failure.id ?? 0);
-    if (!pair) {
+    const group = this.ended(failure.id ?? 0, null);
+    if (!group) {
       this.events.failure(failure);
       return;
     }
-    const [id, labelsId] = pair.ids;
-    this.cancel(id);
-    for (const each of pair.ids) this.pairs.delete(each);
-    if (failure.id !== labelsId || ["superseded", "overloaded"].includes(failure.error))
-      this.events.failure({ ...failure, id });
-    else if (pair.scan === this.spaces?.labels.scan) this.events.labelsFailed(failure);
+    if (group.failed) return;
+    group.failed = true;
+    for (const id of group.ids) this.stream.cancel(id);
+    const ofOverlay = group.overlay && failure.id === group.ids.at(-1);
+    if (!ofOverlay || ["superseded", "overloaded"].includes(failure.error))
+      this.events.failure({ ...failure, id: group.ids[0], pane: failure.pane && failure.pane % LANES });
+    else if (group.overlay === this.spaces?.labels.scan) this.events.labelsFailed(failure);
+  }
+
+  private ended(id: number, slice: Slice | null): Group | undefined {
+    const group = this.groups.get(id);
+    if (group && group.slices.set(id, slice).size === group.ids.length)
+      for (const each of group.ids) this.groups.delete(each);
+    return group;
   }
 }

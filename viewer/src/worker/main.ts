@@ -39,7 +39,8 @@ function connect(token: string, floors: Map<string, number>): void {
       post({ type: "scan", scan });
     },
     slice: (slice) => {
-      const { id, version, pixels, labels } = slice;
+      const { id, version, labels, further = [] } = slice;
+      const pixels = [slice, ...further].map((each) => each.pixels);
       const confirmed = !slice.unconfirmed && !labels?.unconfirmed;
       if (id === probe.requestId)
         post({
@@ -91,7 +92,7 @@ addEventListener("message", ({ data: message }: MessageEvent<ToWorker>) => {
       break;
     case "probe": {
       const { id, scan, request, minVersion, labelVoxel } = message;
-      const ofLabels = { ...request, origin: labelVoxel };
+      const ofLabels = { ...request, origin: labelVoxel, channels: undefined };
       probe = { id, requestId: stream?.request(PROBE_PANE, scan, request, { minVersion }, ofLabels) ?? 0 };
       break;
     }

@@ -2,8 +2,10 @@
 
 import type { Scan } from "../api";
 import { crc32 } from "../crc32";
+import { inkOf } from "../frames";
 import type { Greys, Order, Patch, Picture } from "../messages";
 import { PREVIEW, type Quality } from "../quality";
+import { Mixer } from "./mixer";
 import { patchOf } from "./patch";
 import { Shader, tint } from "./shade";
 import type { Slice, Unfinished } from "./stream";
@@ -46,6 +48,7 @@ export class Painter {
   checksums = false;
   private readonly easels = new Map<number, Easel>();
   private readonly shader = new Shader();
+  private readonly mixer = new Mixer();
   private scan: Scan | null = null;
   private labels: Scan | null = null;
   private greys: Greys | null = null;
@@ -82,6 +85,7 @@ export class Painter {
   sharpen(order: Order, quality: Quality, unfinished: Unfinished): boolean {
     const [easel, { scan, greys }] = [this.easel(order.pane), this];
     if (easel.shown?.order !== order || easel.undrawn || !scan || !greys) return false;
+    if (order.qualities[quality].channels) return false;
     if (easel.shown.quality <= PREVIEW || unfinished.version !== easel.shown.slice.version) return false;
     this.shader.configure(scan, greys);
     const patch = patchOf(unfinished, quality, (part, out) => this.shader.shade(scan, part, out));
@@ -125,8 +129,13 @@ export class Painter {
     const { version, level, coarse } = slice;
     const bytes = 4 * slice.width * slice.height;
     const rgba = easel.spare?.byteLength === bytes ? easel.spare : new ArrayBuffer(bytes);
-    this.shader.configure(scan, greys);
-    this.shader.shade(scan, slice, new Uint32Array(rgba));
+    const inks = order.qualities[quality].channels?.map((channel) => inkOf(scan, greys, channel)) ?? [];
+    if (inks.length > (greys.mixed ? 0 : 1)) {
+      this.mixer.mix(scan, slice, inks, greys.invert, new Uint32Array(rgba));
+    } else {
+      this.shader.configure(scan, { ...greys, ...inks[0] });
+      this.shader.shade(scan, slice, new Uint32Array(rgba));
+    }
     const labels = slice.labels && this.labels;
     if (labels && slice.labels) tint(labels, slice.labels, greys, new Uint32Array(rgba));
     [easel.due, easel.undrawn, easel.spare, easel.paintedId] = [passed !== undefined, true, null, order.id];

@@ -58,8 +58,10 @@ const STACK_LANE = 15;
 
 const isRestLane = (lane: number): boolean =>
   lane >= FIRST_REST_LANE && lane <= FIRST_REST_LANE + CURVED_PANE;
+/** Each flight is so many of the gateway's slices. */
+const channelsOf = (pane: Pane): number => pane.order?.qualities[EXACT].channels?.length ?? 1;
 const estimate = (pane: Pane, { viewport }: AnyRequest): number =>
-  pane.bytesPerPixel * viewport[0] * viewport[1];
+  pane.bytesPerPixel * channelsOf(pane) * viewport[0] * viewport[1];
 const isEnlarged = ({ qualities }: Order): boolean => keyOf(qualities[EXACT]) !== keyOf(qualities[PREVIEW]);
 
 /** Equal requests count as the best of their qualities. */
@@ -170,7 +172,7 @@ export class Scheduler {
   progress(header: SliceHeader, bytesLeft: number): void {
     const flight = this.flights.find(({ id }) => id === header.id);
     if (!flight) return;
-    flight.bytesLeft = bytesLeft;
+    flight.bytesLeft = bytesLeft + (channelsOf(flight.pane) - 1) * header.tile_bytes;
     const { order, key } = flight;
     // An enlarged slice codes in fewer bits a pixel than any preview.
     if (!order || key !== keyOf(order.qualities[EXACT]) || !isEnlarged(order))
@@ -310,9 +312,12 @@ export class Scheduler {
     const [exact, box] = order.qualities;
     if (!voxels || !order.stored || "path" in exact || "path" in box) return;
     const request = { ...exact, origin: subtract(exact.origin, box.origin) };
-    const merged = this.merger.resample(voxels.pixels, voxels.voxel_type, order.stored, request);
-    const [width, height] = exact.viewport;
-    this.painter.show({ order, quality: EXACT, slice: { ...voxels, ...merged, width, height } });
+    const [[width, height], stored] = [exact.viewport, order.stored];
+    const enlarged = (slice: Slice): Slice => {
+      const merged = this.merger.resample(slice.pixels, slice.voxel_type, stored, request);
+      return { ...slice, ...merged, width, height, further: slice.further?.map(enlarged) };
+    };
+    this.painter.show({ order, quality: EXACT, slice: enlarged(voxels) });
   }
 
   /** Shows what has come of a slow slice, again and again, unless the rest is about to. */
@@ -368,7 +373,7 @@ export class Scheduler {
       (flight) => flight.lane === lane || (flight.place && flight.pane === pane),
     ).length;
     return (
-      flights.length < MAX_FLIGHTS &&
+      flights.length < Math.max(2, Math.floor(MAX_FLIGHTS / channelsOf(pane))) &&
       inLane + 1 <= depth &&
       (queue || bytes <= bandwidth.bytesPerMs * (roundTripMs + QUEUE_MS))
     );
@@ -428,7 +433,10 @@ export class Scheduler {
     if (!useful || now < this.loadAfterMs || !this.painter.shown(this.active ?? 0)) return false;
 
     const windowBytes = this.stream.bandwidth.windowBytes(this.stream.roundTripMs);
-    const depth = Math.min(MAX_BULK_FLIGHTS, 2 + Math.round(windowBytes / estimate(pane, stack.first)));
+    const depth = Math.min(
+      MAX_BULK_FLIGHTS / channelsOf(pane),
+      2 + Math.round(windowBytes / estimate(pane, stack.first)),
+    );
     const next: number[] = [];
     for (const index of stacks.lacking(stack, now - this.movedMs < HEADING_MS ? pane.stride : 0)) {
       const slice = recent.get(keyOf(sliceOf(stack, index)));

@@ -60,7 +60,7 @@ function along(curve: Curve, x: number): number {
 }
 
 export class Shader {
-  private readonly table = new Uint32Array(1 << 16); // By the bits of a stored value.
+  readonly table = new Uint32Array(1 << 16); // By the bits of a stored value.
   private gain = NaN; // grey = stored * gain + bias
   private bias = NaN;
   private curve: Curve | undefined; // If set, that sum is a real value, and this gives its brightness.
@@ -69,7 +69,7 @@ export class Shader {
   private lowest = BLACK; // The shade of the lowest values, which NaN has too.
 
   /** The scan's own window is shown with its curve. Any other is a straight line. */
-  configure(scan: Scan, { window, invert }: Greys): void {
+  configure(scan: Scan, { window, invert }: Pick<Greys, "window" | "invert">): void {
     const perUnit = (invert ? -255 : 255) / window.width;
     const own = scan.window?.centre === window.centre && scan.window.width === window.width;
     const curve = own && scan.type !== "rgb8" ? scan.window?.curve : undefined;

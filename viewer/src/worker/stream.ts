@@ -26,7 +26,7 @@ export interface SliceHeader {
   cut_bytes: number;
 }
 
-export type Slice = SliceHeader & Merged & { labels?: Slice };
+export type Slice = SliceHeader & Merged & { labels?: Slice; further?: Slice[] }; // `further` channels.
 
 export type Unfinished = Omit<Slice, "inside">;
 
