@@ -19,6 +19,7 @@ from typing import Any
 PLANTER = Path(__file__).parents[1] / "build/benchmarks/catalog_bench"
 SETTLING_S = 5
 INGESTS = 12
+STATUSES = 5
 
 
 def run(program: Path, cluster: Path, *words: object) -> Any:
@@ -32,12 +33,18 @@ def time_ms(program: Path, cluster: Path, *words: object) -> float:
     return 1000 * (time.perf_counter() - start)
 
 
+def ingest_ms(program: Path, cluster: Path) -> float:
+    name = f"scan-{time.time_ns()}"
+    return time_ms(program, cluster, "ingest", "phantom:1", "--name", name, "--dims", "200,200,63")
+
+
 def cpu_s(pid: int) -> float:
     return time.clock_gettime((~pid << 3) | 2)  # The process's CPU clock.
 
 
 def audited(program: Path, cluster: Path, scans: int) -> bool:
     try:
+        run(program, cluster, "up", "--dir", cluster)  # It may give up while the catalog is being rebuilt.
         status = run(program, cluster, "status")
     except subprocess.CalledProcessError:
         return False
@@ -46,7 +53,6 @@ def audited(program: Path, cluster: Path, scans: int) -> bool:
 
 def measure(program: Path, cluster: Path, scans: int) -> str:
     try:
-        run(program, cluster, "up", "--dir", cluster)
         while not audited(program, cluster, scans):
             time.sleep(3)
         time.sleep(SETTLING_S)
@@ -54,13 +60,12 @@ def measure(program: Path, cluster: Path, scans: int) -> str:
         ingests, statuses = [], []
         start, used = time.monotonic(), cpu_s(pid)
         for second in range(1, INGESTS + 1):
-            name = f"scan-{time.time_ns()}"
-            ingests.append(
-                time_ms(program, cluster, "ingest", "phantom:1", "--name", name, "--dims", "200,200,63")
-            )
-            statuses.append(time_ms(program, cluster, "status"))
+            ingests.append(ingest_ms(program, cluster))
             time.sleep(max(0, start + second - time.monotonic()))
         share = (cpu_s(pid) - used) / (time.monotonic() - start)
+        for _ in range(STATUSES):
+            ingest_ms(program, cluster)
+            statuses.append(time_ms(program, cluster, "status"))
     finally:
         run(program, cluster, "down", "--dir", cluster)
     return (

@@ -44,3 +44,18 @@ one that finds no change holds the inventory's lock only for a moment. A listing
 
 Our first benchmark padded a node with 800,000 segments that the catalog did not know. That took 148 and 156% of a core in 0.7.2, and still 35% afterwards, with a
 `status` of 1.6 s. The profile showed the benchmark's own fault: `status` lists all unaccounted versions, and there were 100,000.
+
+`benchmarks/crowded_node.py` now plants real scans. Two nodes of eight disks held 50,000 each, in tmpfs, on four vCPUs of a busy guest; 100,000 did not fit our memory. The builds took two turns.
+In these runs a `status` followed each ingest, so the CPU includes one a second. The benchmark now times them apart.
+
+| | Empty, 0.7.2 | Empty, now | Crowded, 0.7.2 | Crowded, now |
+|---|---|---|---|---|
+| Node 0's CPU, of a core | 5.5%, 4.5% | 3.9%, 4.5% | 70%, 75% | 11.8%, 18.1% |
+| A 5 MB ingest, median ms | 134, 95 | 96, 130 | 136, 136 | 91, 144 |
+| `status`, median ms | 48, 45 | 39, 44 | 12,219, 13,022 | 79, 92 |
+
+An ingest is as quick as on an empty node. **The aims of 5% of a core, and of 1.2 times for `status`, are missed.** A profile of the second run, which it slowed, shows no listing of segments.
+Its largest part, about a quarter, is the controller counting every scan for each `status` (`Counter::count`). That count should be kept as scans change.
+
+Timed apart, at 25,000 versions, the new build took 12.7% and 8.3% of a core, against 5.0% and 4.5% when empty. An ingest took 121 and 120 ms against 108 and 123, and `status` 61 and 72 against 44 and 45.
+The second run's profile was flat, and showed the scrub starting. So an empty node's ingests alone nearly use up the aim.

@@ -25,9 +25,10 @@ TEST_F(ListingTest, ItsOwnChangeDoesNotHideAnEarlierLoss) {
   ASSERT_TRUE(put(*store, 1, all));
   const auto writer = store->write(2, 2).value();
   ASSERT_TRUE(append(*writer, 2, all));
+  const std::uint64_t stamp = store->loss_stamp();
   ASSERT_TRUE(files->unlink(segment("a")));
   ASSERT_TRUE(writer->seal());
-  EXPECT_LT(store->extents(1).size(), all.size());
+  EXPECT_NE(store->loss_stamp(), stamp);
 }
 
 TEST_F(ListingTest, ALossThatTheStampHidesIsFoundAtASetPace) {
