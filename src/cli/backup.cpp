@@ -1,4 +1,5 @@
 // The commands `backup` and `restore`.
+#include "audit/remote.h"
 #include "backup/job.h"
 #include "cli/admin.h"
 #include "cli/long_job.h"
@@ -55,6 +56,18 @@ Result<> run(const Arguments& arguments, const Globals& globals, const backup::F
   return fail(first_failure->code, "the {} is incomplete: {}", verb, first_failure->message);
 }
 
+// It comes last, so that it has this backup's own events. The scans matter more, so it only warns.
+Result<> save_trail(const Arguments& arguments, const backup::Job& job, Admin& admin) {
+  const auto lacks = audit::save_trail({admin.directory(), admin.rpc()}, arguments.dir,
+                                       arguments.backup.verify, job.transfer.stop);
+  // A token with a prefix backs up only its own scans.
+  if (!lacks && lacks.error().code != Code::denied)
+    job.warn("the audit trail was not saved: " + lacks.error().message);
+  for (const std::string& lack : lacks.value_or(std::vector<std::string>()))
+    job.warn("the backup's audit trail: " + lack);
+  return job.check_stop();
+}
+
 Result<> back_up(const Arguments& arguments, const Globals& globals) {
   MT_TRY(globals.config());  // No folder is made for a cluster that is not there.
   // An empty mount point looks like a new backup's folder.
@@ -63,7 +76,10 @@ Result<> back_up(const Arguments& arguments, const Globals& globals) {
   if (const auto mounted = mount ? store::check_mounted(*mount) : Result<>(); !mounted)
     return fail(Code::invalid, "{}: {}", arguments.dir, mounted.error().message);
   return run(arguments, globals, MT_TRY(backup::Folder::for_writing(arguments.dir)), "backup", "copied",
-             [&](const backup::Job& job, Admin&) { return backup::back_up(job, arguments.backup); });
+             [&](const backup::Job& job, Admin& admin) -> Result<> {
+               MT_TRY(backup::back_up(job, arguments.backup));
+               return save_trail(arguments, job, admin);
+             });
 }
 
 Result<> restore(Arguments arguments, const Globals& globals) {
@@ -73,7 +89,12 @@ Result<> restore(Arguments arguments, const Globals& globals) {
                Damage damage = MT_TRY(admin.damage());
                arguments.restore.damaged = std::move(damage.damaged);
                arguments.restore.unreachable = std::move(damage.unknown);
-               return backup::restore(job, arguments.restore);
+               MT_TRY(backup::restore(job, arguments.restore));
+               if (!arguments.restore.names.empty()) return {};
+               const Result<> restored =
+                   audit::restore_trail({admin.directory(), admin.rpc()}, arguments.dir, job.transfer.stop);
+               if (!restored) job.warn("the audit trail was not all restored: " + restored.error().message);
+               return job.check_stop();
              });
 }
 

@@ -12,6 +12,7 @@
 #include "catalog/directory.h"
 #include "catalog/etcd.h"
 #include "cluster/admin.h"
+#include "cluster/auditor.h"
 #include "cluster/etcd/eraser.h"
 #include "cluster/etcd/gated_kv.h"
 #include "cluster/etcd/supervisor.h"
@@ -112,7 +113,9 @@ class Node {
   ~Node() {
     http_.cancel();
     if (directory_) directory_->close();  // The server waits for its handlers, and some of those call it.
+    if (auditor_) auditor_->cancel();
     if (server_) server_->stop();
+    if (auditor_) auditor_->stop();
     disk_lists_.stop();
     tokens_.stop();
     supervisor_.stop();
@@ -161,6 +164,7 @@ class Node {
     start_as_control([&] {
       supervisor_.start();
       tokens_.start();
+      auditor_->start();
       agent_->start();
       eraser_.emplace(dir_, *agent_, supervisor_, http_, *rpc_).start();
       if (!stamp_ms) return;
@@ -225,6 +229,12 @@ class Node {
     disk_lists_.install(*server_, *store_);
     guard_.install(*server_, [this] { return agent_->roster(); });
     install_admin_methods(*server_, *store_);
+    auditor_.emplace(
+        dir_ / "audit",
+        audit::Service::Site{config_.id, config_.address, log_files(dir_ / "node.log"),
+                             catalog::keyed_hash(config_.token_key, "audit trail"),
+                             [this] { return supervisor_.hubs(); }, [this] { return agent_->roster(); }},
+        *rpc_, *server_);
     directory_ = catalog::Directory::make(*rpc_, {config_.address});
     const std::size_t cache = cache_bytes(config_);
     spdlog::info("using a cache of {} MB and {} network threads", cache / kMiB, network_threads(config_));
@@ -269,6 +279,7 @@ class Node {
   std::unique_ptr<node::TileService> tiles_;
   std::unique_ptr<node::TransferService> transfers_;
   std::unique_ptr<control::Agent> agent_;
+  std::optional<Auditor> auditor_;
   std::optional<NameGate> gate_;
   std::optional<Eraser> eraser_;
   std::optional<Health> health_;

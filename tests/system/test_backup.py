@@ -56,7 +56,9 @@ def described(cluster):
 
 
 def stamps(folder):
-    return {path: path.stat().st_mtime_ns for path in folder.rglob("*") if path.is_file()}
+    """Of all files but the audit trail's, which grows with each command."""
+    files = set(folder.rglob("*")) - set(folder.glob("audit/*/*"))
+    return {path: path.stat().st_mtime_ns for path in files if path.is_file()}
 
 
 def flip(path, at):
@@ -293,7 +295,7 @@ def test_a_backup_goes_on_from_where_it_ended(old, new, folder, ending):
         first.write_bytes(b"")  # It had not reached the disk.
     assert versions(old.json("backup", folder), "copied") == {name: 2}
     assert (next(folder.glob("*/v2*.zarr/0/0/3/3")).stat().st_mtime_ns == written) == (ending != "power cut")
-    assert {path.suffix for path in folder.glob("*/*")} == {".json", ".zarr"}
+    assert {path.suffix for path in folder.glob("*-*/*")} == {".json", ".zarr"}
     new("restore", folder, name, "--replace")
     assert new.json("info", name)["voxels_crc32"] == old.json("info", name)["voxels_crc32"]
 

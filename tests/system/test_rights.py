@@ -17,14 +17,17 @@ LADDER = ["metrics", "add", "read", "ingest", "admin", "node"]
 # The calls that name no scan, by the least role. They concern the whole cluster, or filter their answers.
 CALLS = {
     "metrics": "token.scrape",
-    "read": """cluster.hello cluster.identity cluster.pseudonym_key_hash cluster.roster draft.list
+    "read": """audit.fetch audit.keepers audit.parts
+        cluster.hello cluster.identity cluster.pseudonym_key_hash cluster.roster draft.list
         scan.former_imports scan.list tiles.count token.revocations token.scope""",
     "ingest": "scan.former_name",
-    "admin": """cache.drop catalog.card catalog.health catalog.reset cluster.drain cluster.maintenance
+    "admin": """audit.restore audit.search
+        cache.drop catalog.card catalog.health catalog.reset cluster.drain cluster.maintenance
         cluster.pseudonym_key cluster.rebalance cluster.rebuild cluster.settings cluster.stamp cluster.status
         disk.throttle group.list group.set holdings.locate node.methods node.metrics node.status node.usage
         tiles.load token.create token.list token.notify token.revoke""",
-    "node": """catalog.found catalog.invite catalog.meet catalog.pending catalog.read catalog.room
+    "node": """audit.flush audit.keep audit.list audit.offer audit.read
+        catalog.found catalog.invite catalog.meet catalog.pending catalog.read catalog.room
         controller.make_room controller.page_end controller.report controller.search
         controller.statuses controller.succeed controller.vouch holdings.audit holdings.claim holdings.discard
         holdings.room holdings.shortfall holdings.trim marker.fence marker.fenced marker.fences

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <fstream>
 #include <mutex>
 
 #include "wire/audit.h"
@@ -22,11 +23,23 @@ Fd open_log(const Path& file) {
   return Fd(::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
 }
 
+Path old_file(const Path& file, std::size_t number) {
+  return number == 0 ? file
+                     : Path(file).replace_extension(fmt::format("{}{}", number, file.extension().native()));
+}
+
+bool ends_within_line(const Path& file) {
+  std::error_code ignored;
+  if (!is_regular_file(file, ignored)) return false;
+  std::ifstream log(file);
+  return log.seekg(-1, std::ios::end) && log.get() != '\n';
+}
+
 // Rotating files that can be synced, and that remember a failure. Thread-safe. spdlog's own are left closed
 // or empty by a rotation that fails.
 class NodeLog final : public spdlog::sinks::sink {
  public:
-  explicit NodeLog(const Path& file) : path_(file), file_(open_log(file)) {
+  explicit NodeLog(const Path& file) : path_(file), file_(open_log(file)), torn_(ends_within_line(file)) {
     if (!file_) spdlog::throw_spdlog_ex("cannot open " + file.string(), errno);
   }
 
@@ -71,12 +84,6 @@ class NodeLog final : public spdlog::sinks::sink {
   }
 
  private:
-  [[nodiscard]] Path old_file(std::size_t number) const {
-    return number == 0
-               ? path_
-               : Path(path_).replace_extension(fmt::format("{}{}", number, path_.extension().native()));
-  }
-
   // The new file is opened first, so that after any failure the present one goes on, and a later line tries
   // again. Only the files before a gap move, so those attempts push no old file out.
   void rotate() {
@@ -85,8 +92,8 @@ class NodeLog final : public spdlog::sinks::sink {
     if (!next) return;
     std::error_code error;
     std::size_t gap = 0;
-    while (gap < kOldLogFiles && exists(old_file(gap), error)) ++gap;
-    for (; gap > 0 && !error; --gap) rename(old_file(gap - 1), old_file(gap), error);
+    while (gap < kOldLogFiles && exists(old_file(path_, gap), error)) ++gap;
+    for (; gap > 0 && !error; --gap) rename(old_file(path_, gap - 1), old_file(path_, gap), error);
     if (!error) rename(fresh, path_, error);
     if (error) return;
     sync();
@@ -99,6 +106,10 @@ class NodeLog final : public spdlog::sinks::sink {
     const std::scoped_lock lock(write_mutex_);
     spdlog::memory_buf_t text;
     formatter_->format(line, text);
+    // The audit trail is read from these lines. So no message may make a second, or join one that was cut
+    // short.
+    std::replace(text.begin(), text.end() - 1, '\n', ' ');
+    if (torn_ && ::write(file_.get(), "\n", 1) == 1) torn_ = false;
     if (struct stat status{};
         ::fstat(file_.get(), &status) == 0 && status.st_size + text.size() > kLogFileBytes)
       rotate();
@@ -110,6 +121,7 @@ class NodeLog final : public spdlog::sinks::sink {
         return failure;
       }
       rest.remove_prefix(count);
+      torn_ = !rest.empty();
     }
     return {};
   }
@@ -125,6 +137,7 @@ class NodeLog final : public spdlog::sinks::sink {
   std::mutex error_mutex_;
   Fd file_;             // It is replaced only under the first two.
   bool named_ = false;  // The file's entry in its folder is synced.
+  bool torn_;           // The file ends within a line. Guarded by the first.
   std::atomic<std::uint64_t> failed_syncs_ = 0;
   std::string error_;
   std::unique_ptr<spdlog::formatter> formatter_ = std::make_unique<spdlog::pattern_formatter>();
@@ -139,6 +152,12 @@ void log_to(const Path& file) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("node", log));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
   wire::write_changes_with([log](const std::string& line) { return log->write_durably(line); });
+}
+
+std::vector<Path> log_files(const Path& file) {
+  std::vector<Path> files;
+  for (std::size_t number = 0; number <= kOldLogFiles; ++number) files.push_back(old_file(file, number));
+  return files;
 }
 
 void sync_log() {

@@ -1,0 +1,1 @@
+microtome_module(audit mt_catalog mt_wire zstd)

@@ -1,0 +1,1 @@
+microtome_tests(audit mt_audit mt_access)
