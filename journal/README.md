@@ -162,6 +162,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [What a viewer costs a gateway](resting-viewers.md)
 - [How the viewer draws](viewer-drawing.md)
 - [Two scans side by side](side-by-side.md)
+- [Time points and channels in the viewer](frames-in-the-viewer.md)
 - [Binding Python without NumPy's C interface](python-binding.md)
 - [Python through a gateway, and in other processes](python-transports.md)
 - [Replacing a scan with bare voxels](replacing-metadata.md)
