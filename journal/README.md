@@ -132,6 +132,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Carrying an ingest through a node's failure](ingest-through-failures.md)
 - [Drafts and shares](drafts-and-shares.md)
 - [Committing small scans on a large cluster](small-scans-at-240.md)
+- [Speaking gRPC to etcd, and sharing requests among commits](speaking-grpc.md)
 - [What an arriving scan costs 240 nodes](an-arriving-scan-at-240.md)
 - [Reading files on all cores within a budget](reading-files-fast.md)
 - [Wide planes, N5 and precomputed volumes](wide-planes-and-chunked-formats.md)
