@@ -215,7 +215,7 @@ TEST(Drafts, GoWithAPurgeAndStayWithinATokensPrefix) {
       stage.start_all();
       if (has_scan) stage.ingest("a");
       const PendingIngest ingest = leave_draft(stage);
-      const Client other(stage.world, {"other", wire::Role::ingest, "b"});
+      const Client other(stage.world, {"other", {wire::Role::ingest, "b"}});
       EXPECT_TRUE(drafts(*other.directory).empty());
       EXPECT_EQ(code_of(other.directory->call(catalog::RemoveDrafts("a", {}))), Code::denied);
       EXPECT_EQ(code_of(catalog::Draft(ingest, "1").save(*other.directory, [](auto&) {})), Code::denied);

@@ -279,7 +279,7 @@ TEST(Names, RememberWhatWasImportedOnceItIsGone) {
     lose_catalog(stage, false);
     for (const std::string name : {"purged", "replaced", "renamed"}) EXPECT_EQ(former("id-" + name), name);
     for (const std::string name : {"live", "back", "unknown"}) EXPECT_EQ(former("id-" + name), std::nullopt);
-    const Client other(stage.world, {"other", wire::Role::ingest, "r"});
+    const Client other(stage.world, {"other", {wire::Role::ingest, "r"}});
     EXPECT_EQ(other.directory->call(catalog::FindFormerName("id-purged")).value().name, std::nullopt);
   });
 }

@@ -161,7 +161,7 @@ TEST(Access, RolesAndPrefixesAreEnforced) {
     EXPECT_EQ(code_of(reader.directory->remove("mr-1")), Code::denied);
     EXPECT_EQ(code_of(reader.directory->begin_ingest("x", false)), Code::denied);
 
-    const Client limited(stage.world, {"limited", wire::Role::admin, "ct-"});
+    const Client limited(stage.world, {"limited", {wire::Role::admin, "ct-"}});
     catalog::Directory& directory = *limited.directory;
     EXPECT_TRUE(stage.ingest_as(directory, "ct-2"));
     EXPECT_EQ(directory.list({}).value().scans.size(), 2);
