@@ -261,6 +261,8 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
     if (!peer.down && silent_for >= kSilence + travel(peer)) set_reach(peer, false, true);
     // More handshakes would only lengthen a queue of them.
     if (peer.in_reach() || (!peer.refused && now - peer.queued_at < Deadline::kProof)) continue;
+    // If the probe may still be behind this client's own upload, a new connection would only wait there too.
+    if (!peer.down && *peer.probed_at >= uploading_since_) continue;
     // After lost packets, or behind a firewall that forgot it, an old connection can be silent for minutes
     // where a new one answers at once. A refusal is cheap for both ends, so a dead node is tried more often.
     const Duration idle_pause =

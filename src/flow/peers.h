@@ -105,6 +105,8 @@ class Peers {
   }
 
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+  // As UploadWindow::busy_since.
+  void set_uploading_since(Time time) { uploading_since_ = time; }
   void on_heard(Peer& peer, Time now);
   static void on_alive(Peer& peer, Time at) { peer.alive_at = std::max(peer.alive_at, at); }
   static void on_pong(Peer& peer, const wire::Pong& pong, Time now);
@@ -185,6 +187,7 @@ class Peers {
   Time held_up_at_;   // The same, but not counting idleness.
   Duration clock_{};  // The listening clock.
   Duration round_trip_{};
+  Time uploading_since_ = Time::max();
   Time long_queue_at_;  // Some node last told of one.
   Time backlogged_at_;  // Some node's bytes were long on their way, so a silent one's may be too.
   double total_load_ = 0;

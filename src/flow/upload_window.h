@@ -11,6 +11,8 @@ namespace microtome::flow {
 class UploadWindow {
  public:
   [[nodiscard]] bool admits(std::size_t bytes) const { return uploads_.empty() || bytes_ + bytes <= most_; }
+  // When the oldest bytes that may still be on their way were sent.
+  [[nodiscard]] Time busy_since() const { return uploads_.empty() ? Time::max() : uploads_.front().sent_at; }
   // A ping must follow the bytes, since its answer shows that they have arrived.
   void add(const Peer& peer, std::size_t bytes, Time now) {
     uploads_.push_back({&peer, bytes, now});
