@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "flow/deadline.h"
+#include "flow/lag.h"
 #include "microtome/error.h"
 #include "microtome/phases.h"
 #include "wire/frames.h"
@@ -38,7 +39,6 @@ class Port {
 
 struct Peer {
   static constexpr float kFullWeight = 2;
-  static constexpr float kLeastWeight = 0.05F;
 
   NodeId id = 0;
   bool down = false;     // Its connection was refused or broke, and it has not answered since.
@@ -48,7 +48,8 @@ struct Peer {
   float staying = 1;     // From then on, the part of its share that it still gets.
   // Below 1, it gets only that part of the units that prefer it. The slack above 1 absorbs a lone delay.
   float weight = kFullWeight;
-  float shared_weight = 1;  // The same, as the node last told it to all its clients. See OutlierWeight.
+  float mean_lag_percent = 0;  // As the node last told it. It fades.
+  float shared_weight = 1;  // Like `weight`, but from that, and so the same for all clients.
   std::optional<std::uint8_t> untold_lag;  // In percent. The next ask tells it.
   Duration cut_at{};        // On the listening clock: when it last lost weight.
   bool slow_disks = false;  // They have cost it weight, which it has yet to regain.
@@ -89,7 +90,7 @@ struct Peer {
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
   [[nodiscard]] float share() const { return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1}); }
   void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
-  void on_shed(std::uint32_t percent) { shared_weight = std::max(1 - (static_cast<float>(percent) / 100), kLeastWeight); }
+  void set_mean_lag(float percent) { shared_weight = weight_for(mean_lag_percent = percent); }
 };
 
 class Peers {

@@ -4,7 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/sleep.h"
-#include "flow/outlier_weight.h"
+#include "flow/lag.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
 #include "node/tile_session.h"
@@ -51,11 +51,11 @@ Load read_load(store::Store& store) {
 class SocketSession : public wire::Session, TileSession::Host {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
- flow::OutlierWeight& weight, const std::string& pass_key, TileService::NameCheck check_name)
+ flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
         principal_(principal),
         connection_(connection),
- weight_(weight),
+ mean_lag_(mean_lag),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
@@ -83,14 +83,14 @@ class SocketSession : public wire::Session, TileSession::Host {
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
-  void on_lag(std::uint8_t percent) override { weight_.on_lag(percent, now()); }
-  [[nodiscard]] std::uint8_t shed_percent() const override { return weight_.shed_percent(now()); }
+  void on_lag(std::uint8_t percent) override { mean_lag_.add(percent, now()); }
+  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return mean_lag_.percent(now()); }
 
   const TileService::NameCheck check_name_;
   const wire::Principal& principal_;  // The server keeps it up to date, and for longer than the session.
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
-  flow::OutlierWeight& weight_;
+  flow::MeanLag& mean_lag_;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;
 };
@@ -108,7 +108,7 @@ class BackedCache : public TileService {
   }
   ~BackedCache() override { store_.on_removed({}); }
 
-  [[nodiscard]] flow::OutlierWeight& weight() { return weight_; }
+  [[nodiscard]] flow::MeanLag& mean_lag() { return mean_lag_; }
   [[nodiscard]] ExtentCache& cache() const { return *cache_; }
 
   // Called on the loop's thread.
@@ -139,7 +139,7 @@ class BackedCache : public TileService {
   store::Store& store_;
   Borrower borrower_;
   Popularity popularity_;
-  flow::OutlierWeight weight_;
+  flow::MeanLag mean_lag_;
   std::mutex mutex_;
   std::size_t backed_ = 0;
   std::mutex readers_mutex_;
@@ -179,8 +179,9 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
     return std::make_unique<SocketSession>(
-        connection, principal, *MT_TRY(backed.reader_for(connection.loop())), backed.weight(), pass_key, check_name);
+        connection, principal, *MT_TRY(backed.reader_for(connection.loop())), backed.mean_lag(), pass_key, check_name);
   });
+  server.on_ping([&mean_lag = service->mean_lag()] { return mean_lag.percent(Clock::now()); });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
               backed.back();

@@ -79,7 +79,7 @@ Bytes Pong::frame(std::size_t padding_bytes) const {
     out.put(revision);
     out.put(static_cast<std::uint8_t>(rushed ? kRushed : 0));
     put_text(out, std::string(padding_bytes, 0));
-    out.put(shed_percent);
+    out.put(mean_lag_percent);
   }
   return out;
 }
@@ -88,7 +88,7 @@ Pong Pong::parse(ByteView body) {
   ByteReader in(body);
   Pong pong{in.get<std::uint32_t>(), in.get<Revision>(), (in.get<std::uint8_t>() & kRushed) != 0};
   get_text(in);
-  pong.shed_percent = in.get<std::uint8_t>();
+  pong.mean_lag_percent = in.get<std::uint8_t>();
   return pong;
 }
 

@@ -65,7 +65,7 @@ struct Pong {
   std::uint32_t number = 0;  // Of the ping that it answers, or 0.
   Revision revision = kRevision;
   bool rushed = false;  // As `in_rush` says on the node.
-  std::uint8_t shed_percent = 0;  // As in Answers.
+  std::uint8_t mean_lag_percent = 0;  // As in Answers.
 
   [[nodiscard]] Bytes frame(std::size_t padding_bytes = 0) const;
   static Pong parse(ByteView body);
@@ -114,7 +114,7 @@ struct Spreading {
 struct Remarks {
   // Slices that the client has dropped because the cluster was busy. It tells each drop to one node.
   std::uint16_t dropped = 0;
-  std::optional<std::uint8_t> lag_percent{};  // Of the node's asks since the last such remark. See flow::OutlierWeight.
+  std::optional<std::uint8_t> lag_percent{};  // Of the node's asks since the last such remark. See flow::MeanLag.
 };
 
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no
@@ -153,7 +153,7 @@ struct Answers {
   std::uint32_t read_us = 0;     // The start of that time, until its extents were read. 0 if all were cached.
   std::uint32_t queued_us = 0;   // How long the ask lay in the socket, and then waited for its latest turn.
   std::uint32_t popularity = 0;  // Of the ask. See Spreading.
-  std::uint32_t shed_percent = 0;  // The part of its work that the node wants to be spared, by all clients.
+  std::uint32_t mean_lag_percent = 0;  // Of what all clients have told the node. See flow::MeanLag.
 
   static Result<Answers> parse(ByteView body);
 };

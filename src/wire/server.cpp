@@ -57,6 +57,7 @@ struct Shared {
   ServerOptions options;
   std::map<std::string, Route, std::less<>> routes;
   Server::SessionMaker make_session;
+  std::function<std::uint8_t()> mean_lag_percent = [] { return 0; };
   std::function<void(Crew, Connection::Parcel, Time came_at)> hand_to;
   std::atomic<std::size_t> call_bytes = 0;
   std::atomic<bool> stopped = false;  // No pool may start a call while another is waited for.
@@ -77,9 +78,6 @@ Bytes answer(std::uint32_t id, Result<Message> reply) {
   if (!encoded) Failure{id, encoded.error()}.append_to(frame);
   return frame;
 }
-
-// It repeats the ping's number.
-Bytes pong_for(ByteView ping) { return Pong{ByteReader(ping).get<std::uint32_t>()}.frame(); }
 
 // How the audit log names a call.
 std::string attempt_of(const Call& call) {
@@ -189,6 +187,11 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
   }
 
  private:
+  // It repeats the ping's number.
+  [[nodiscard]] Bytes pong_for(ByteView ping) const {
+    return Pong{.number = ByteReader(ping).get<std::uint32_t>(), .mean_lag_percent = shared_.mean_lag_percent()}.frame();
+  }
+
   Result<> greet(Kind kind, ByteView body) {
     if (kind != Kind::hello) return fail(Code::invalid, "expected a hello");
     const Hello hello = MT_TRY(Hello::parse(body));
@@ -205,7 +208,7 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     } else {
       admit(MT_TRY(authenticate({hello.token})), hello.token);
     }
-    send(Pong{.rushed = in_rush()}.frame(hello.tests_path ? Hello::kPathTestBytes : 0));
+    send(Pong{.rushed = in_rush(), .mean_lag_percent = shared_.mean_lag_percent()}.frame(hello.tests_path ? Hello::kPathTestBytes : 0));
     return {};
   }
 
@@ -495,6 +498,7 @@ class SocketServer : public Server {
     MT_CHECK(shared_.routes.emplace(method, Route{least_role, lane, std::move(handler), &calls}).second);
   }
   void on_stream(SessionMaker maker) override { shared_.make_session = std::move(maker); }
+  void on_ping(std::function<std::uint8_t()> percent) override { shared_.mean_lag_percent = std::move(percent); }
   void start() override { lobby_.start(); }
   void announce_leaving() override {
     shared_.asked_at = Clock::now();

@@ -101,6 +101,8 @@ struct SimCluster::Connection : node::TileSession::Host,
   }
   [[nodiscard]] Time now() const override { return cluster.now; }
   [[nodiscard]] double load() const override { return node.load; }
+  void on_lag(std::uint8_t percent) override { node.mean_lag->add(percent, cluster.now); }
+  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return node.mean_lag->percent(cluster.now); }
 
   [[nodiscard]] bool has(ExtentId extent) const {
     const bool shares = !node.empty && std::ranges::count(cluster.holders(extent), id) > 0;

@@ -4,7 +4,7 @@
 
 #include "catalog/fill.h"
 #include "client/motion.h"
-#include "flow/outlier_weight.h"
+#include "flow/lag.h"
 #include "node/popularity.h"
 #include "node/tile_session.h"
 #include "ops/loan.h"
@@ -275,7 +275,7 @@ struct SimSite::Node : node::Extents {
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {ops::LoanJob::kName, [](ByteView parameters) { return running->loan_leaf(parameters); }}};
   node::Popularity popularity;
-  OutlierWeight outlier_weight;
+  MeanLag mean_lag;
   std::unordered_map<VersionId, Cached> cache;
   std::array<SimQueue, 8> disks;
   SimQueue outbound;
@@ -319,7 +319,7 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
         each_frame(frames.view(), [&](Kind kind, ByteView body) {
           site.totals.pings += kind == Kind::ping ? 1 : 0;
           if (kind == Kind::ping)
-            return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(), .shed_percent = shed_percent()}.frame().view());
+            return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(), .mean_lag_percent = mean_lag_percent()}.frame().view());
           MT_CHECK(session->on_frame(kind, body));
         });
       });
@@ -383,8 +383,8 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
   [[nodiscard]] Time now() const override { return std::max(thread.clock, site.now_); }
   [[nodiscard]] double load() const override { return thread.load; }
   [[nodiscard]] Duration unread_for() const override { return now() - came_at; }
-  void on_lag(std::uint8_t percent) override { node.outlier_weight.on_lag(percent, now()); }
-  [[nodiscard]] std::uint8_t shed_percent() const override { return node.outlier_weight.shed_percent(now()); }
+  void on_lag(std::uint8_t percent) override { node.mean_lag.add(percent, now()); }
+  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return node.mean_lag.percent(now()); }
 
   SimSite& site;
   Caller& caller;

@@ -50,7 +50,7 @@ TEST(Revision, AnAsksLaterFieldsAreNotTakenForExtents) {
   const std::vector<ExtentId> extents{4, 5, 6};
   Bytes frame;
   Ask::append(frame, 1, Ask::Mode::must_answer,
-              {.operation = "slice", .nonce = 8, .needs = 1, .background = true}, {}, 3);
+              {.operation = "slice", .nonce = 8, .needs = 1, .background = true}, {}, {3, 0});
   constexpr std::size_t kKnownBytes = 12;  // Of the counted block.
   frame.patch(frame.size() - kKnownBytes - sizeof(std::uint32_t),
               static_cast<std::uint32_t>(kKnownBytes + kLater.size()));
@@ -61,6 +61,7 @@ TEST(Revision, AnAsksLaterFieldsAreNotTakenForExtents) {
   EXPECT_EQ(ask.order.needs, 1);
   EXPECT_TRUE(ask.order.background);
   EXPECT_EQ(ask.remarks.dropped, 3);
+  EXPECT_EQ(ask.remarks.lag_percent, 0);
 }
 
 TEST(Revision, AnEarlierNodesAnswersHaveNoPopularity) {
