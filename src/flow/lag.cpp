@@ -13,7 +13,7 @@ constexpr Duration kMemory = 2s;
 // A lag stands for the time since the last one, so the mean moves at one pace for any number of clients.
 constexpr Duration kLongestSpan = 50ms;
 constexpr float kHarmlessPercent = 5;  // One pause that a lone client meets gives no more.
-constexpr float kPercentPerFold = 15;  // A node's weight falls e-fold with so much more.
+constexpr float kPercentPerFold = 6;  // A node's weight falls e-fold with so much more.
 
 }  // namespace
 
