@@ -60,19 +60,24 @@ TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
       30);
 }
 
-// Fast links would bear this crowd, so only its waits can show that it must be spread.
+// Fast links would bear this crowd, so only its waits can show that it must be spread. How much has been dealt
+// by its second slice varies sixfold with the seed. Nothing is, if an ask that still waits does not count.
 TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
-  SiteOptions options = small_site(8, 1900ms);
-  options.width = 640;
-  options.coarseness = 2;
-  options.node_bytes_per_s = 20e6;
-  options.ct_step = 0.5;
-  SimSite site(options);
-  site.run_until(kGathers + 140ms);
-  EXPECT_GT(site.totals.dealt, 3000);
-  site.run_until(4s);
-  expect_no_errors(site);
-  EXPECT_LT(site.wait_ms(0.99, true, 1400ms, 1900ms), 100);
+  std::size_t dealt = 0;
+  for (std::uint64_t seed = 5; seed <= 10; ++seed) {
+    SiteOptions options = small_site(seed, 1900ms);
+    options.width = 640;
+    options.coarseness = 2;
+    options.node_bytes_per_s = 20e6;
+    options.ct_step = 0.5;
+    SimSite site(options);
+    site.run_until(kGathers + 140ms);
+    dealt += site.totals.dealt;
+    site.run_until(4s);
+    expect_no_errors(site);
+    EXPECT_LT(site.wait_ms(0.99, true, 1400ms, 1900ms), 100) << seed;
+  }
+  EXPECT_GT(dealt, 9540);
 }
 
 TEST(HotScan, LosingAHolderOrACachingNodeCostsOnlyAMoment) {
