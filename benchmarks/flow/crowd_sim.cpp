@@ -1,5 +1,5 @@
-// A crowd on a simulated site of any size. It prints waits as p50/p90/p99/late, in ms and in the share that was
-// dropped or took over 200 ms, and then the costs of a slice. journal/hot-scans.md has the results.
+// A crowd on a simulated site of any size. It prints waits as p50/p90/p99/late, in ms and in the share that
+// was dropped or took over 200 ms, and then the costs of a slice. journal/hot-scans.md has the results.
 #include <CLI/CLI.hpp>
 
 #include "flow/sim_site.h"
@@ -34,7 +34,8 @@ std::string waits(const SimSite& site, bool of_crowd, Duration from, Duration un
     const double ms = site.wait_ms(quantile, of_crowd, from, until);
     return ms >= to_ms(1h) ? INFINITY : ms;
   };
-  return fmt::format("{:.0f}/{:.0f}/{:.0f}/{:.2f}%", wait_ms(0.5), wait_ms(0.9), wait_ms(0.99), 100 * late / count);
+  return fmt::format("{:.0f}/{:.0f}/{:.0f}/{:.2f}%", wait_ms(0.5), wait_ms(0.9), wait_ms(0.99),
+                     100 * late / count);
 }
 
 // The means for a slice of a span, which ends at two samples of the totals.
@@ -129,8 +130,8 @@ int main(int argc, char** argv) {
   app.add_flag("!--no-spread", options.spreads, "Only holders cut");
   app.add_flag("!--want-all", options.supersedes, "No slice is dropped for a newer one");
   app.add_option("--fault", fault)
-      ->check(CLI::IsMember(
-          {"kill-holder", "freeze-holder", "kill-borrower", "freeze-borrower", "kill-rack", "replace", "cut-apart"}));
+      ->check(CLI::IsMember({"kill-holder", "freeze-holder", "kill-borrower", "freeze-borrower", "kill-rack",
+                             "replace", "cut-apart"}));
   app.add_flag("--by-time", by_time, "Also print p50 and p99 for each quarter of a second");
   CLI11_PARSE(app, argc, argv);
   options.handshake = handshake_us * 1us;

@@ -147,8 +147,8 @@ void Gather::tell_pacer(Run& run) {
   const float load = percentile(run.samples, 50, &AskSample::load);
   const bool all_busy = job.pacer->congested(now_) || load >= kBusyLoad;
   const Duration at_nodes = percentile(run.samples, all_busy ? tail : kMost, &AskSample::queued);
-  const Duration transit =
-      percentile(run.samples, kNearlyAllLinks, &AskSample::transit) - std::max(distance, kSlowStartTrips * peers_.round_trip());
+  const Duration transit = percentile(run.samples, kNearlyAllLinks, &AskSample::transit) -
+                           std::max(distance, kSlowStartTrips * peers_.round_trip());
   // A small window releases a job in several rounds, and an ask waits only for the bytes of its own.
   const double round =
       to_ms(percentile(run.samples, 100, &AskSample::waited)) / to_ms(now_ - run.begun_at + 1us);

@@ -13,7 +13,7 @@ constexpr Duration kMemory = 2s;
 // A lag stands for the time since the last one, so the mean moves at one pace for any number of clients.
 constexpr Duration kLongestSpan = 50ms;
 constexpr float kHarmlessPercent = 5;  // One pause that a lone client meets gives no more.
-constexpr float kPercentPerFold = 6;  // A node's weight falls e-fold with so much more.
+constexpr float kPercentPerFold = 6;   // A node's weight falls e-fold with so much more.
 
 }  // namespace
 
@@ -41,7 +41,8 @@ void MeanLag::add(std::uint8_t percent, Time now) {
   if (now <= told_at_) return;
   const Duration passed = now - std::exchange(told_at_, now);
   const float part = 1 - lag_left_after(std::min(passed, kLongestSpan));
-  percent_ = (percent_ * lag_left_after(passed)) + (part * static_cast<float>(std::min(percent, kMostPercent)));
+  percent_ =
+      (percent_ * lag_left_after(passed)) + (part * static_cast<float>(std::min(percent, kMostPercent)));
 }
 
 std::uint8_t MeanLag::percent(Time now) const {

@@ -1,7 +1,7 @@
 // How all clients come to keep away from the same slow nodes. A node cannot see most of its own slowness,
 // which lies in its host and its link, and one client sees too little of it to tell it from chance. So each
-// client tells a node how far its last ask lagged behind the rest of that job, and the node tells every client
-// the mean. journal/keeping-away-from-slow-nodes.md has the measurements.
+// client tells a node how far its last ask lagged behind the rest of that job, and the node tells every
+// client the mean. journal/keeping-away-from-slow-nodes.md has the measurements.
 #pragma once
 
 #include <cstdint>

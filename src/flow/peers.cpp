@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kWatchInterval = 400ms;
 constexpr Duration kLongestRedial = 8s;
-constexpr Duration kRecovery = 1200ms;  // A node that answers regains its weight e-fold in this time.
+constexpr Duration kRecovery = 1200ms;   // A node that answers regains its weight e-fold in this time.
 constexpr Duration kDeparture = 1500ms;  // The other holders are cold, so they take over bit by bit.
 constexpr Duration kHarmlessLag = 10ms;
 constexpr float kLeastWeight = 0.05F;

@@ -48,14 +48,14 @@ struct Peer {
   float staying = 1;     // From then on, the part of its share that it still gets.
   // Below 1, it gets only that part of the units that prefer it. The slack above 1 absorbs a lone delay.
   float weight = kFullWeight;
-  float mean_lag_percent = 0;  // As the node last told it. It fades.
-  float shared_weight = 1;  // Like `weight`, but from that, and so the same for all clients.
+  float mean_lag_percent = 0;              // As the node last told it. It fades.
+  float shared_weight = 1;                 // Like `weight`, but from that, and so the same for all clients.
   std::optional<std::uint8_t> untold_lag;  // In percent. The next ask tells it.
-  Duration cut_at{};        // On the listening clock: when it last lost weight.
-  bool slow_disks = false;  // They have cost it weight, which it has yet to regain.
-  float load = 0;           // The busy part of its time, as it last said.
-  double disk_wait_ms = 0;  // The longest that its disks have lately kept an ask. It fades.
-  double queue_ms = 0;      // The same for its thread's other work.
+  Duration cut_at{};                       // On the listening clock: when it last lost weight.
+  bool slow_disks = false;                 // They have cost it weight, which it has yet to regain.
+  float load = 0;                          // The busy part of its time, as it last said.
+  double disk_wait_ms = 0;                 // The longest that its disks have lately kept an ask. It fades.
+  double queue_ms = 0;                     // The same for its thread's other work.
   wire::Revision revision = 0;
 
   Time first_probed_at;
@@ -88,7 +88,9 @@ struct Peer {
   }
   [[nodiscard]] bool yet_to_admit() const { return queued_at > heard_at; }
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
-  [[nodiscard]] float share() const { return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1}); }
+  [[nodiscard]] float share() const {
+    return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1});
+  }
   void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
   void set_mean_lag(float percent) { shared_weight = weight_for(mean_lag_percent = percent); }
 };

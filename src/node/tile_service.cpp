@@ -51,11 +51,11 @@ Load read_load(store::Store& store) {
 class SocketSession : public wire::Session, TileSession::Host {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
- flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
+                flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
         principal_(principal),
         connection_(connection),
- mean_lag_(mean_lag),
+        mean_lag_(mean_lag),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
@@ -178,8 +178,9 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
   server.on_stream([&backed = *service, pass_key, check_name = std::move(check_name)](
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
-    return std::make_unique<SocketSession>(
-        connection, principal, *MT_TRY(backed.reader_for(connection.loop())), backed.mean_lag(), pass_key, check_name);
+    return std::make_unique<SocketSession>(connection, principal,
+                                           *MT_TRY(backed.reader_for(connection.loop())), backed.mean_lag(),
+                                           pass_key, check_name);
   });
   server.on_ping([&mean_lag = service->mean_lag()] { return mean_lag.percent(Clock::now()); });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,

@@ -1,5 +1,6 @@
 // Once a version's extents have moved, most of what a viewer looks at is cached by the holders that it used
-// before. So its reads follow the move a few extents at a time. journal/the-unreleased-speed-work.md has the figures.
+// before. So its reads follow the move a few extents at a time. journal/the-unreleased-speed-work.md has the
+// figures.
 #pragma once
 
 #include "ops/version.h"

@@ -19,9 +19,9 @@ VersionJob::VersionJob(Version version, std::string operation, ByteView paramete
 
 std::vector<flow::Route> OpenVersion::route(std::span<const ExtentId> extents) const {
   std::vector<flow::Route> routes(extents.size());
-  placement->route(
-      extents, side,
-      [next = routes.data()](Holders holders, std::uint32_t unit) mutable { *next++ = {holders, unit}; });
+  placement->route(extents, side, [next = routes.data()](Holders holders, std::uint32_t unit) mutable {
+    *next++ = {holders, unit};
+  });
   return routes;
 }
 

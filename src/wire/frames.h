@@ -64,7 +64,7 @@ Bytes number_frame(Kind kind, std::uint32_t number = 0);
 struct Pong {
   std::uint32_t number = 0;  // Of the ping that it answers, or 0.
   Revision revision = kRevision;
-  bool rushed = false;  // As `in_rush` says on the node.
+  bool rushed = false;                // As `in_rush` says on the node.
   std::uint8_t mean_lag_percent = 0;  // As in Answers.
 
   [[nodiscard]] Bytes frame(std::size_t padding_bytes = 0) const;
@@ -114,7 +114,8 @@ struct Spreading {
 struct Remarks {
   // Slices that the client has dropped because the cluster was busy. It tells each drop to one node.
   std::uint16_t dropped = 0;
-  std::optional<std::uint8_t> lag_percent{};  // Of the node's asks since the last such remark. See flow::MeanLag.
+  std::optional<std::uint8_t>
+      lag_percent{};  // Of the node's asks since the last such remark. See flow::MeanLag.
 };
 
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no

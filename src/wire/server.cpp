@@ -189,7 +189,9 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
  private:
   // It repeats the ping's number.
   [[nodiscard]] Bytes pong_for(ByteView ping) const {
-    return Pong{.number = ByteReader(ping).get<std::uint32_t>(), .mean_lag_percent = shared_.mean_lag_percent()}.frame();
+    return Pong{.number = ByteReader(ping).get<std::uint32_t>(),
+                .mean_lag_percent = shared_.mean_lag_percent()}
+        .frame();
   }
 
   Result<> greet(Kind kind, ByteView body) {
@@ -208,7 +210,8 @@ class Guest : public Connection::Owner, public std::enable_shared_from_this<Gues
     } else {
       admit(MT_TRY(authenticate({hello.token})), hello.token);
     }
-    send(Pong{.rushed = in_rush(), .mean_lag_percent = shared_.mean_lag_percent()}.frame(hello.tests_path ? Hello::kPathTestBytes : 0));
+    send(Pong{.rushed = in_rush(), .mean_lag_percent = shared_.mean_lag_percent()}.frame(
+        hello.tests_path ? Hello::kPathTestBytes : 0));
     return {};
   }
 
@@ -498,7 +501,9 @@ class SocketServer : public Server {
     MT_CHECK(shared_.routes.emplace(method, Route{least_role, lane, std::move(handler), &calls}).second);
   }
   void on_stream(SessionMaker maker) override { shared_.make_session = std::move(maker); }
-  void on_ping(std::function<std::uint8_t()> percent) override { shared_.mean_lag_percent = std::move(percent); }
+  void on_ping(std::function<std::uint8_t()> percent) override {
+    shared_.mean_lag_percent = std::move(percent);
+  }
   void start() override { lobby_.start(); }
   void announce_leaving() override {
     shared_.asked_at = Clock::now();

@@ -34,7 +34,8 @@ class Server : public Router {
   static Result<std::unique_ptr<Server>> bind(ServerOptions options);
 
   virtual void on_stream(SessionMaker maker) = 0;
-  // Gives the mean lag that pongs tell, so that a new client knows of a slow node before it asks. Must not block.
+  // Gives the mean lag that pongs tell, so that a new client knows of a slow node before it asks. Must not
+  // block.
   virtual void on_ping(std::function<std::uint8_t()> mean_lag_percent) = 0;
   virtual void start() = 0;
   // From now on, each client that asks for tiles is told to prefer other nodes. It is still answered.

@@ -60,8 +60,9 @@ TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
       30);
 }
 
-// Fast links would bear this crowd, so only its waits can show that it must be spread. How much has been dealt
-// by its second slice varies sixfold with the seed. Nothing is, if an ask that still waits does not count.
+// Fast links would bear this crowd, so only its waits can show that it must be spread. How much has been
+// dealt by its second slice varies sixfold with the seed. Nothing is, if an ask that still waits does not
+// count.
 TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
   std::size_t dealt = 0;
   for (std::uint64_t seed = 5; seed <= 10; ++seed) {

@@ -45,7 +45,8 @@ TEST(Lag, OfTwoSlowHoldersTheLessSlowOneIsPreferred) { EXPECT_GT(weight_for(80),
 TEST(Lag, ANewClientKeepsAwayFromASlowNodeFromItsFirstSlice) {
   const auto cluster = warm_cluster(6);
   const Bytes pong = wire::Pong{.mean_lag_percent = 150}.frame();
-  ASSERT_TRUE(cluster->gather.on_frame(0, wire::Kind::pong, pong.view().subspan(wire::kHeaderBytes), cluster->now));
+  ASSERT_TRUE(
+      cluster->gather.on_frame(0, wire::Kind::pong, pong.view().subspan(wire::kHeaderBytes), cluster->now));
   const auto asked_of_it = [&] {
     const auto record = cluster->start(0, 600).second;
     cluster->run_for(66ms);

@@ -43,7 +43,9 @@ class SimHost {
   std::pair<Duration, Duration> draw(bench::Random& random, Duration age) {
     const bool shifts = theft_.most > 0;
     for (; shifts && age >= (seconds_ + 1) * 1s; ++seconds_) wander(kMemory);
-    const auto times = [&](double factor) { return std::chrono::duration_cast<Duration>((shifts ? kLeastPause : median_) * factor); };
+    const auto times = [&](double factor) {
+      return std::chrono::duration_cast<Duration>((shifts ? kLeastPause : median_) * factor);
+    };
     const double mean = shifts ? kTail / (kTail - 1) : kMeanOverMedian;
     const Duration run = times(-std::log(1 - random.between(0, 1)) * mean * (1 - stolen_) / stolen_);
     if (!shifts) return {run, times(random.spread(kSpread))};
@@ -55,7 +57,7 @@ class SimHost {
   static constexpr double kMeanOverMedian = 1.235;
   static constexpr double kMemory = 0.95;  // The correlation of one second with the next.
   static constexpr double kLogDeviation = 1.35;
-  static constexpr double kTail = 2.7;     // The pauses follow Pareto's law, with this exponent.
+  static constexpr double kTail = 2.7;  // The pauses follow Pareto's law, with this exponent.
   static constexpr Duration kLeastPause = 1550us;
   static constexpr Duration kLongestPause = 100ms;
 

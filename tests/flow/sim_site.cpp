@@ -319,7 +319,10 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
         each_frame(frames.view(), [&](Kind kind, ByteView body) {
           site.totals.pings += kind == Kind::ping ? 1 : 0;
           if (kind == Kind::ping)
-            return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(), .mean_lag_percent = mean_lag_percent()}.frame().view());
+            return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(),
+                                   .mean_lag_percent = mean_lag_percent()}
+                            .frame()
+                            .view());
           MT_CHECK(session->on_frame(kind, body));
         });
       });
@@ -518,7 +521,8 @@ SimSite::SimSite(const SiteOptions& options)
 SimSite::~SimSite() = default;
 
 SimHost SimSite::draw_host(SimHost::Theft theft) {
-  if (options_.slow_machines > 0) return SimHost::shifting(hosts_.next(), {theft.median * options_.slow_machines, theft.most});
+  if (options_.slow_machines > 0)
+    return SimHost::shifting(hosts_.next(), {theft.median * options_.slow_machines, theft.most});
   return SimHost::even(std::min(options_.stolen * hosts_.spread(4), 0.4), options_.pause);
 }
 
