@@ -25,8 +25,9 @@ std::vector<flow::Route> OpenVersion::route(std::span<const ExtentId> extents) c
   return routes;
 }
 
+// Background work gains nothing from the earlier holders' caches.
 bool VersionJob::in_handover() const {
-  return version_->handover && version_->handover->lasts_at(deadline.asked_at);
+  return !order.background && version_->handover && version_->handover->lasts_at(deadline.asked_at);
 }
 
 std::vector<flow::Route> VersionJob::route(std::span<const ExtentId> extents) const {

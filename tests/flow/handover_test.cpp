@@ -23,6 +23,7 @@ std::vector<flow::Route> routes_of(const Version& version, Duration since_move =
   std::vector<ExtentId> extents(geometry::extent_count(version->record.shape()));
   std::iota(extents.begin(), extents.end(), 0);
   FetchJob job(version, {}, {}, {});
+  job.order.background = false;
   job.deadline = {kMovedAt + since_move};
   std::vector<flow::Route> routes = job.route(extents);
   for (const flow::Route& route : routes) {
