@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one design decision: the problem, the options tried with their numbers, the choice, and the wrong guesses. A file describes the code as it was when the decision
-was made. [The manual](../README.md#documentation) describes it as it is.
+was made. [The manual](../README.md#documentation) describes it as it is. The folder [bugs](bugs/) has a file for each bug, with its cause, fix and test.
 
 ## The whole design
 
@@ -62,6 +62,8 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Moving reads between replicas](moving-reads.md)
 - [Hedging against stragglers](stragglers.md)
 - [Sparing a weak node](sparing-a-weak-node.md)
+- [What a slow machine is](what-a-slow-machine-is.md)
+- [Keeping away from slow nodes](keeping-away-from-slow-nodes.md)
 - [Only a lagging disk may turn a read away](who-may-bounce.md)
 - [Prefetch depth](prefetch-depth.md)
 - [Why 80 viewers collapse](overload.md)
@@ -205,6 +207,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 
 These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
 
+- [The full size, with shared lags](runs/the-full-size-with-shared-lags.md)
 - [What the fixes after 0.6.0 cost](runs/what-the-fixes-cost.md)
 - [Seeds past those that the tests run](runs/seeds-past-the-tests.md)
 - [The last check of 0.7.2](runs/the-last-check-of-0-7-2.md)
