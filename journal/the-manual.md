@@ -47,3 +47,25 @@ It also found two faults in the product:
   knows the series and skips it.
 - Format level 2 was raised when work on 0.6.0 began, and no format came to depend on it. So a finished upgrade bars the way back
   to 0.5.0, though the level guards nothing. We put the level back to 1, and `status --json` now gives each node's release.
+
+## Plain again, in 0.8.0
+
+Two releases of fixes each added a sentence to the page that they touched. The page on importing grew from 523 words to 1,505, and most of
+those were exceptions, in the order of their fixes. Other pages had stayed short by packing several conditions into one sentence.
+
+Cutting to a number of words had [lost limits before](bugs/a-shorter-manual-lost-limits.md), so this time we set no such target. Each page now starts from its
+reader's task, defines its terms, and gives an outcome before its conditions. The importer's rules have [a page of their own](../docs/import-rules.md), sorted by situation.
+They did not go to this journal, since they say what today's product does. Remarks on old releases went to the changelog.
+
+| Words, by `wc -w` | Before | After |
+|---|---|---|
+| Importing | 1,505 | 811, and 1,211 for its rules |
+| Operations, commands, recovery, guarantees, known issues, file formats, disks, backup, security and the index | 13,331 | 14,296 |
+| README | 1,072 | 903 |
+| Its known issues | 16 items | 7 |
+
+So the manual became about 1,500 words longer. Plain sentences take more room than packed ones, and only fewer rules can make it shorter. The importer's are the
+best place to start: a folder of pictures alone needs three paragraphs.
+
+One rewritten sentence changed its rule. It said that a hole in a file always gives a doubt, and the code looks for one only if the file has or may have a writer.
+We compared only the hardest sentences with the code, and the rest with their earlier text. A script checked every relative link and anchor. No fresh reader has tried these pages.
