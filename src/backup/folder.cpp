@@ -15,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kFormat = 1;
+// Keeps out release 0.7, which takes a record with frames for a damaged one, and with `--verify` empties it.
+constexpr int kFormatWithFrames = 2;
 constexpr const char* kLabel = "microtome-backup.json";
 constexpr const char* kOrigin = "cluster.json";
 constexpr const char* kRecord = "scan.json";
@@ -57,6 +59,17 @@ Result<> write_checked(const Path& file, Json stored) {
   return write_file_durably(file, text);
 }
 
+// In place, since a new file would not have the lock.
+Result<> raise_format(const Path& label, const Fd& lock) {
+  const std::string text = dump({{"format", kFormatWithFrames}});
+  if (read_file(label).value_or("") == text) return {};
+  const ssize_t size = std::ssize(text);
+  if (::pwrite(lock.get(), text.data(), text.size(), 0) != size || ::ftruncate(lock.get(), size) != 0 ||
+      ::fsync(lock.get()) != 0)
+    return fail_errno(Code::internal, label.string());
+  return {};
+}
+
 }  // namespace
 
 Result<Folder> Folder::for_writing(const Path& path) {
@@ -88,9 +101,9 @@ Result<Folder> Folder::open(const Path& path, bool writing) {
     return fail(Code::conflict, "{}: another backup or restore is using it", path.string());
   // Each record has its own checksum, so a label that has rotted does not stand in the way.
   const Json stated = parse_json(read_file(label).value_or("")).value_or(Json());
-  if (stated.contains("format") && stated["format"] != kFormat) {
-    return fail(Code::invalid, "{}: has format {}, and this release knows format {}", label.string(),
-                dump(stated["format"]), kFormat);
+  if (stated.contains("format") && stated["format"] != kFormat && stated["format"] != kFormatWithFrames) {
+    return fail(Code::invalid, "{}: has format {}, and this release knows formats up to {}", label.string(),
+                dump(stated["format"]), kFormatWithFrames);
   }
   return Folder(path, std::move(lock));
 }
@@ -129,6 +142,7 @@ Result<Record> Folder::read(const Path& home) {
 }
 
 Result<> Folder::write(const Record& record) const {
+  if (record.scan && record.scan->volume.frames() > 1) MT_TRY(raise_format(path_ / kLabel, lock_));
   Json stored = record;
   stored["scan"] = record.scan.transform(stored_json);
   std::ranges::transform(record.displaced, stored["displaced"].begin(), stored_json);

@@ -2,10 +2,12 @@
 
 import gzip
 import itertools
+import json
 import zlib
 
 import dicoms
 import numpy as np
+import protocol
 import pytest
 from conftest import wait_until
 from test_python import mt
@@ -237,3 +239,31 @@ def test_repair_and_backups_keep_every_frame(start_cluster, cluster, stored, vox
     wait_until(lambda: cluster.run("status", "--check", status=None).returncode == 0, timeout=60)
     cluster.kill(3, 0)
     assert output(cluster, tmp_path, "export", "frames") == voxels.tobytes()
+
+
+def test_a_backup_with_frames_keeps_release_07_out(start_cluster, tmp_path):
+    """That release opens only format 1. Its `--verify` would empty a record that has frames."""
+    cluster, label = start_cluster(nodes=2, disks=1), tmp_path / "microtome-backup.json"
+    with mt.connect(cluster.dir) as client:
+        client.ingest("still", np.ones((4, 4, 4), "u1"))
+        cluster.run("backup", tmp_path)
+        assert json.loads(label.read_text()) == {"format": 1}
+        locked = label.stat().st_ino
+        client.ingest("film", np.ones((2, 4, 4, 4), "u1"), axes="tzyx")
+    cluster.run("backup", tmp_path)
+    assert (json.loads(label.read_text()), label.stat().st_ino) == ({"format": 2}, locked)
+    cluster.run("backup", tmp_path, "--verify")
+    label.write_text('{"format": 3}')
+    assert "has format 3" in cluster.run("backup", tmp_path, status=2).stderr
+
+
+@pytest.mark.xfail(
+    reason="only `not_found` makes 0.7 drop an open version", raises=AssertionError, strict=True
+)
+def test_release_07_is_not_told_that_a_later_version_with_frames_is_gone(cluster, owner):
+    """Its backup takes that answer for a removal."""
+    for _ in range(2):
+        owner.ingest("twice", np.ones((2, 4, 4, 4), "u1"), axes="tzyx", replace=True)
+    with pytest.raises(AssertionError, match="need a client") as refusal:
+        protocol.call(cluster, 0, "scan.open", {"name": "twice"})
+    assert "not_found" not in str(refusal.value)

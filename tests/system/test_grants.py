@@ -219,3 +219,13 @@ def test_a_node_that_missed_a_groups_change_learns_it_before_it_serves(start_clu
     assert cluster.json("group", "set", "trial", "--prefix", "a-")["untold_nodes"] == [2]
     cluster.up()
     assert protocol.call(cluster, 2, "token.scope", {}, token)["prefixes"] == ["a-"]
+
+
+@pytest.mark.xfail(reason="the token cannot tell a rename from a removal", raises=AssertionError, strict=True)
+def test_a_series_that_grows_after_it_left_the_prefix_is_not_skipped(cluster, person, tmp_path):
+    scanner = person("ct-5", "--role add --prefix t-")
+    write_series(tmp_path / "in", 5, planes=range(5))
+    scanner("import", tmp_path / "in", "--name", "t-early")
+    cluster("rename", "t-early", "u-early")
+    write_series(tmp_path / "in", 5)
+    assert scanner.json("import", tmp_path / "in", "--name", "t-early", status=None)["skipped"] == []

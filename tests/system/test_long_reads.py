@@ -117,6 +117,21 @@ def test_a_loss_in_the_last_frame_is_reported_in_time(start_cluster, tmp_path):
         assert seconds_to_fail(client.export, "scan", tmp_path / "out.raw") < 2, way
 
 
+@pytest.mark.xfail(reason="each frame is a read of its own", raises=AssertionError, strict=True)
+def test_an_index_over_frames_reports_a_loss_in_the_last_in_time(start_cluster):
+    cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1)
+    with mt.connect(cluster.dir) as client:
+        scan = client.ingest("scan", np.broadcast_to(np.uint8(1), (40, 62, 62, 9)), axes="tzyx")
+        spoil(cluster, 40 * 4 - 1)
+        for node in range(NODES):
+            call(cluster, node, "cache.drop", {})
+        with pytest.raises(mt.UnavailableError):  # So the holders know.
+            scan[-1, -1, -1, -1]
+        for node in range(NODES):
+            call(cluster, node, "disk.throttle", {"disk": 0, "latency_ms": 50, "serial": True})
+        assert seconds_to_fail(lambda: scan[...]) < 2
+
+
 def test_a_lost_extent_of_a_later_frame_is_made_again_from_that_frame(start_cluster, tmp_path):
     cluster = start_cluster(nodes=NODES, disks=1, cache_mb=1, gateway=True)
     clients = clients_of(cluster)

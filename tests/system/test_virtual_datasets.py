@@ -97,3 +97,19 @@ def test_a_wrapper_hides_no_missing_source(client, tmp_path):
         with pytest.warns(mt.DoubtWarning, match="stored blank"):
             scan = client.ingest("wrapped", Wrapper(), absent_is_blank=True)
         assert list(scan[:, 0, 0]) == [1, 0, 1, 0, 0]
+
+
+@pytest.mark.xfail(reason="the wrapper holds no open file", raises=pytest.fail.Exception, strict=True)
+def test_a_wrapper_that_opens_its_file_for_each_read_hides_no_missing_source(client, tmp_path):
+    write_source(tmp_path / "a.h5", 1)
+    path = write_virtual(tmp_path / "all.h5", ("a.h5", "data"), ("gone.h5", "data"))
+
+    class Wrapper:
+        shape, dtype = (5, *PART[1:]), np.dtype("u1")
+
+        def __getitem__(self, box):
+            with h5py.File(path, "r") as file:
+                return file["data"][box]
+
+    with pytest.raises(mt.InvalidError, match="lacks its source"):
+        client.ingest("reopened", Wrapper())

@@ -1,6 +1,7 @@
 """A DICOM series' own curve gives the default picture, as DCMTK draws it."""
 
 import io
+import json
 import struct
 import subprocess
 
@@ -61,3 +62,12 @@ def test_the_default_picture_is_dcmtks(cluster, tmp_path, case):
             scan.save_slice(pictures[-1], origin=(0, 0, 0), u=(1, 0, 0), v=(0, 1, 0), size=(64, 32))
     for picture in pictures:
         assert np.abs(np.array(Image.open(picture)) - right).max() <= 2, picture
+
+
+@pytest.mark.xfail(reason="to keep it out would stop its backups", raises=AssertionError, strict=True)
+def test_release_07_cannot_rewrite_a_backup_without_its_curves(cluster, tmp_path):
+    """That release opens format 1, and drops the fields that it does not know."""
+    write_series(tmp_path / "in", 1, RAMP, more=CASES["sigmoid"])
+    cluster("ingest", tmp_path / "in", "--name", "saved")
+    cluster("backup", tmp_path / "backup")
+    assert json.loads((tmp_path / "backup/microtome-backup.json").read_text())["format"] != 1
