@@ -123,7 +123,7 @@ def test_restarts_are_noticed_while_the_source_stalls(start_cluster):
 
     cluster = start_cluster(nodes=3, disks=1)
     with mt.connect(cluster.dir) as client, ThreadPoolExecutor() as pool:
-        ingest = pool.submit(client.ingest, "a", Stalling(), memory_mb=32)
+        ingest = pool.submit(client.ingest, "a", Stalling(), memory_mb=32, read_once=True)
         try:
             wait_until(lambda: len(drafts(cluster)) == 3 and at_rest(), what="the stall")
             for node in range(3):
