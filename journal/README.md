@@ -8,6 +8,8 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [What we take from CAP](what-we-take-from-cap.md)
 - [A review of the design](design-review.md)
 - [One runtime for the data path](one-runtime.md)
+- [The next data path](the-next-data-path.md)
+- [The unreleased speed work](the-unreleased-speed-work.md)
 - [One event library](one-event-library.md)
 - [One last break of the protocol](protocol-3.md)
 - [Plain names, and folders by job](plain-names.md), with a key to the words in older entries

@@ -219,3 +219,35 @@ Every run is void: 13 to 39 of 80 client machines were starved. One or two machi
 This answers the fourth run's second question, at e2e4ed1f, with 24 storage machines and 8 loaders of 4 cores, for 12 core-hours. The scan was a noisy phantom of 2500 × 2500 × 16000, or 200 GB.
 One machine loaded an eighth of that at 676 MB/s. Eight loaded it all in 48.4 s, or 6.1 times as fast. Our kill came just too late for that run, so we loaded it again and killed one share after 22 s.
 Its rerun sent 20.5 of 24.8 GB, and the commit came after 72 s. Both loads had one digest, and 56 slices of the second, from seven levels, equalled the formula.
+
+## The manual's figures until 0.7.2
+
+`quarter --seed 88431 --scans-gb 60 --largest-gb 0` put 256 nodes on 64 machines, and the viewers on 80 more, with TLS. A late commit of 0.6.0 and 0.4.1 each played once. No slice was wrong.
+
+A client machine is *starved* if its host took over 15% of its time, and the table leaves those out. A fifth to a half were, so **these runs are void** by the benchmark's rule, and show only how the releases compare on busy hosts.
+Each cell is the share of slices that took over 200 ms, were dropped or failed. The target is under 1%.
+
+| Load | 0.4.1 | 0.6.0 |
+|---|---|---|
+| 107 viewers, in two calm stretches of 5 s | 3.2%, 0.2% | 1.3%, 2.1% |
+| 160 viewers, in one | 24% | 5.7% |
+| 80 of 107 on one plane, jumping together | 3.5% | 2.8% |
+| 120 of 160 likewise | 64% | 25% |
+| 80 of 107 on a magnified plane, first 5 s | 64%, on quieter hosts | 8.5% |
+| 107 viewers through a rack's loss and repair | 77%, mostly `unavailable` | 18%, none `unavailable`; 86% in the worst 5 s |
+
+**No release since 0.5.0 has run at full size.** There, 0.5.0 [missed every target](the-full-size.md#the-fourth-run), in runs that were also void. The last valid runs are of code close to 0.3.0:
+`full --disk-mb-per-s 50` with TLS, on 240 storage machines of 4 cores and 200 client machines, with 410 GB of scans and more arriving at 93 MB/s. None of 1.6 million slices was wrong or failed.
+
+| 400 viewers, three runs | Median run | Worst run | Worst, with starved machines |
+|---|---|---|---|
+| Median wait, ms | 25 | 26 | 26 |
+| p99; the target is 60 | 68 | 70 | 74 |
+| p99.9; the target is 100 | 113 | 113 | 236 |
+| Longest wait | 340 | 364 | 1,756 |
+| Slices over 200 ms, of 120,000 | 11 | 25 | 148 |
+| CPU for a slice, ms | 45.7 | 46.1 | 46.1 |
+
+In the 5 s after a slow disk, a re-ingest, or a node's freeze, death or return, the p99 was 68 to 87 ms. Beside 40 stalled viewers it was 64. With 300 viewers on one plane it was 2,314.
+
+![The p50, p99 and longest wait in each half second of those runs, through a cold start and faults](../docs/images/latency.svg)
