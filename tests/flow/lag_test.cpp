@@ -58,13 +58,32 @@ TEST(Lag, ANewClientKeepsAwayFromASlowNodeFromItsFirstSlice) {
   EXPECT_GT(asked_of_it(), 0) << "a slow holder still serves what no other can";
 }
 
+void scrub(SimCluster& cluster, int slices) {
+  for (int slice = 0; slice < slices; ++slice) {
+    cluster.start(0, 600);
+    cluster.run_for(66ms);
+  }
+}
+
+TEST(Lag, WhatOtherClientsHaveFoundComesWithAnAnswerAndIsForgottenOnceTheNodeIsWell) {
+  const auto cluster = warm_cluster(6);
+  for (Duration ago = 2s; ago > 0s; ago -= 10ms) cluster->nodes[0].mean_lag->add(150, cluster->now - ago);
+  const auto asked_of_it = [&](int slices) {
+    cluster->nodes[0].asked = 0;
+    scrub(*cluster, slices);
+    return cluster->nodes[0].asked;
+  };
+  const std::size_t share = asked_of_it(1);
+  EXPECT_GT(share, 50);
+  EXPECT_EQ(asked_of_it(5), 0);
+  scrub(*cluster, 100);
+  EXPECT_EQ(asked_of_it(1), share);
+}
+
 TEST(Lag, ANodeThatOneClientFindsSlowIsToldSo) {
   const auto cluster = warm_cluster(12);
   cluster->nodes[3].turn_wait = 15ms;
-  for (int slice = 0; slice < 30; ++slice) {
-    cluster->start(0, 600);
-    cluster->run_for(66ms);
-  }
+  scrub(*cluster, 30);
   for (NodeId id = 0; id < 12; ++id)
     EXPECT_EQ(weight_for(cluster->nodes[id].mean_lag->percent(cluster->now)) < 1, id == 3) << id;
 }
@@ -72,21 +91,27 @@ TEST(Lag, ANodeThatOneClientFindsSlowIsToldSo) {
 TEST(Lag, SlowDisksAreNotCountedSinceTheOtherHoldersAreColderStill) {
   const auto cluster = warm_cluster(12);
   cluster->nodes[3].read_time = 400us;
-  for (int slice = 0; slice < 30; ++slice) {
-    cluster->start(0, 600);
-    cluster->run_for(66ms);
-  }
+  scrub(*cluster, 30);
   EXPECT_EQ(weight_for(cluster->nodes[3].mean_lag->percent(cluster->now)), 1);
 }
 
 TEST(Hedging, SeveralSlowNodesAreAwaitedNoLongerThanOne) {
-  const auto cluster = warm_cluster(96, 24 * kMiB);
-  for (NodeId id = 0; id < 6; ++id) cluster->nodes[id].turn_wait = (id + 1) * 9ms;
-  cluster->copies = 3;
-  const auto record = cluster->start(0, 2000).second;
+  const auto cluster = warm_cluster(240, 24 * kMiB);
+  // They answer one soon after another, and no two hold the same extent.
+  std::set<NodeId> partners;
+  Duration wait = 4ms;
+  for (NodeId id = 0; wait < 50ms; ++id) {
+    if (partners.contains(id)) continue;
+    cluster->nodes.at(id).turn_wait = wait += 3ms;
+    for (ExtentId extent = 0; extent < 600; ++extent) {
+      if (const Holders holders = cluster->holders(extent); holders.contains(id))
+        partners.insert(holders.begin(), holders.end());
+    }
+  }
+  const auto record = cluster->start(0, 600).second;
   cluster->run_for(1s);
   expect_whole(*record);
-  EXPECT_LT(record->ended - record->started, 30ms);
+  EXPECT_LT(to_ms(record->ended - record->started), 30);
 }
 
 }  // namespace
