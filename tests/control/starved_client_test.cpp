@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/directory.h"
@@ -169,6 +170,19 @@ TEST(Directory, ARushPutsOffNoVerdictThoughOnlyOneNodeIsHeard) {
   });
 }
 
+// By default that verdict is not shown, and the open is repeated.
+TEST(KnownIssues, ARushPutsOffNoNewsOfALostQuorumThoughOnlyOneNodeIsHeard) {
+  play(3, [](Stage& stage) {
+    RushRpc rpc(stage.admin.process);
+    const Time start = stage.clock.now();
+    const auto code = code_of(catalog::Directory::make(rpc, {"a", "b", "c"}, stage.admin.process)->open("x"));
+    EXPECT_EQ(code, Code::overloaded);
+    const double told_ms = to_ms(stage.clock.now() - start);
+    EXPECT_LT(told_ms, 30'500);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
+  });
+}
+
 TEST(Directory, NothingMovesTheDeadlineOfAnOpenThatIsNotRepeated) {
   play(5, [](Stage& stage) {
     stage.start_all();
@@ -232,11 +246,18 @@ TEST(Directory, AnOpenHasItsVerdictInTimeThoughAHandshakeHadBegun) {
   play(3, [](Stage& stage) {
     HalfStartedRpc once(stage.admin.process);
     EXPECT_EQ(first_verdict(stage, once, {"a"}), Code::overloaded);
+  });
+}
+
+TEST(KnownIssues, AnOpenFailsInTimeThoughAHandshakeHadBegun) {
+  play(3, [](Stage& stage) {
     HalfStartedRpc repeated(stage.admin.process);
     const Time start = stage.clock.now();
     EXPECT_EQ(code_of(catalog::Directory::make(repeated, {"a"}, stage.admin.process)->open("a")),
               Code::unavailable);
-    EXPECT_LT(to_ms(stage.clock.now() - start), 1300 + 2000);
+    const double told_ms = to_ms(stage.clock.now() - start);
+    EXPECT_LT(told_ms, 1300 + 2000);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
   });
 }
 

@@ -1,6 +1,8 @@
 // Stories in which an operator acts on what `status` and `drain` say.
 #include "client/status.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -64,6 +66,23 @@ TEST(Status, MissesNoCopyBehindABadLink) {
     EXPECT_EQ(status.report.at("nodes").at(4).at("state"), "up");
     EXPECT_EQ(status.first, 3);
     EXPECT_EQ(status.unreached, std::vector<NodeId>{4});
+  });
+}
+
+TEST(KnownIssues, StatusCallsNoScanUnreadableThatOnlyTheControllerCannotReach) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    for (const char* name : {"a", "b", "c"}) stage.ingest(name);
+    stage.clock.sleep(5s);
+    const NodeId controller = stage.status().at("controller");
+    stage.world.weather.cuts = {{controller, (controller + 1) % 6}, {controller, (controller + 2) % 6}};
+    std::size_t unreadable = 0;
+    for (int look = 0; look < 8; ++look) {
+      stage.clock.sleep(6s);
+      const Json report = status_through(stage, (controller + 3) % 6).report;
+      unreadable += report.at("damaged_scans").size() + report.at("unreachable_scans").size();
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable, 0), "unreadable");
   });
 }
 

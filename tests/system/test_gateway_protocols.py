@@ -4,7 +4,9 @@ import contextlib
 import http.client
 import io
 import json
+import os
 import platform
+import signal
 import socket
 import ssl
 import subprocess
@@ -14,7 +16,7 @@ import pytest
 from conftest import BINARY, Program, wait_until
 from proxies import behind_nginx
 from test_gateway_memory import SANITIZED
-from web import Gateway, another_gateway, query
+from web import Gateway, RawStream, another_gateway, query
 
 PLANE = {"origin": [0, 0, 9], "u": [1, 0, 0], "v": [0, 1, 0], "viewport": [200, 200]}
 PATH = f"/v1/scans/a/slice?{query(**PLANE)}"
@@ -171,3 +173,42 @@ def test_a_refused_metrics_token_is_named_in_the_audit_log(cluster, tmp_path):
     wait_until(lambda: any("only /metrics" in line for line in audit(cluster)))
     named = json.dumps(f'(name "scraper", id {made["id"]})')[1:-1]
     assert all(named in line for line in audit(cluster) if "only /metrics" in line)
+
+
+def next_frame(link):
+    """Its opcode and the length of its payload, which is left unread. None at the connection's end."""
+    if not (head := link.recv(2, socket.MSG_WAITALL)):
+        return None
+    more = {126: 2, 127: 8}.get(head[1])
+    return head[0] & 0x0F, int.from_bytes(link.recv(more, socket.MSG_WAITALL)) if more else head[1]
+
+
+def greeted(gateway):
+    link = RawStream(gateway, 32768)
+    link.send(type="hello", token=gateway.token)
+    assert link.receive()["type"] == "ready"
+    return link
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a slice is one frame")
+def test_a_pong_need_not_wait_for_a_whole_slice(gateway):
+    """A control frame can only go between two frames."""
+    with greeted(gateway) as link:
+        link.send(type="credit", slices=1)
+        link.send(type="slice", scan="a", **{**PLANE, "viewport": [2560, 2048]})
+        while (frame := next_frame(link))[0] == 1:
+            link.recv(frame[1], socket.MSG_WAITALL)
+        assert frame[0] == 2
+        if frame[1] > 1 << 20:
+            pytest.fail(f"a pong would wait behind {frame[1]} bytes")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it only closes its sockets")
+def test_a_gateway_that_stops_sends_a_close_frame(cluster, gateway):
+    with another_gateway(cluster, gateway.token) as other, greeted(other) as link:
+        os.kill(other.pid, signal.SIGTERM)
+        while frame := next_frame(link):
+            if frame[0] == 8:
+                return
+            link.recv(frame[1], socket.MSG_WAITALL)
+        pytest.fail("the connection ended with no Close frame")
