@@ -34,7 +34,7 @@ std::optional<DisplayWindow> read_window(Params& params) {
   const auto numbers = params.numbers<double, 2>("window");
   if (!numbers) return std::nullopt;
   // DICOM's `linear` is `linear-exact` over a range that is one narrower.
-  const DisplayWindow window{(*numbers)[0] - (linear ? 0.5 : 0), (*numbers)[1] - (linear ? 1 : 0)};
+  DisplayWindow window{(*numbers)[0] - (linear ? 0.5 : 0), (*numbers)[1] - (linear ? 1 : 0)};
   if (window.width <= 0) params.reject(fmt::format("the window's width must be above {}", linear ? 1 : 0));
   return window;
 }

@@ -16,13 +16,13 @@ Result<Bytes> encode(const Volume& volume, std::string pixels, ImageFormat forma
   const auto width = static_cast<std::uint32_t>(pixels.size() / 2 / voxel_bytes(volume.type));
   return encode_image({std::make_shared<ScanInfo>(ScanInfo{.volume = volume}), width, 2, 0,
                        std::as_writable_bytes(std::span(pixels))},
-                      format, window);
+                      format, std::move(window));
 }
 
 // As libpng reads it.
 std::vector<std::uint8_t> shown(const Volume& volume, const std::string& pixels,
                                 std::optional<DisplayWindow> window = {}) {
-  const Bytes png = must(encode(volume, pixels, ImageFormat::png, window));
+  const Bytes png = must(encode(volume, pixels, ImageFormat::png, std::move(window)));
   png_image image{.version = PNG_IMAGE_VERSION};
   EXPECT_TRUE(png_image_begin_read_from_memory(&image, png.data(), png.size()));
   std::vector<std::uint8_t> levels(PNG_IMAGE_SIZE(image));
