@@ -56,9 +56,7 @@ def described(cluster):
 
 
 def stamps(folder):
-    """Of all files but the audit trail's, which grows with each command."""
-    files = set(folder.rglob("*")) - set(folder.glob("audit/*/*"))
-    return {path: path.stat().st_mtime_ns for path in files if path.is_file()}
+    return {path: path.stat().st_mtime_ns for path in folder.rglob("*") if path.is_file()}
 
 
 def flip(path, at):
@@ -136,7 +134,8 @@ def test_only_changes_are_copied_and_only_pruning_deletes(old, new, folder):
     old("backup", folder)
     before = stamps(folder)
     assert len(old.json("backup", folder)["skipped"]) == 3
-    assert stamps(folder) == before
+    changed = {path for path, _ in stamps(folder).items() ^ before.items()}
+    assert all(path.match("audit/*/*") for path in changed)  # The trail grows with each command.
 
     for name in ("replaced", "removed"):
         ingest_array(old, name, OTHER, "--replace")
