@@ -24,7 +24,7 @@ constexpr std::size_t kSheet = kRow * kRow;
 template <class T>
 constexpr hn::Rebind<T, hn::ScalableTag<std::uint16_t>> kPacked;
 
-// Element i of `packed` is lanes[i % kCount][i / kCount].
+// Element i of `packed` is lanes[i % kCount][i / kCount]. `packed` may have any alignment.
 template <class T, std::size_t kCount>
 HWY_INLINE void interleave(Lanes<kCount> lanes, std::size_t count, std::byte* packed) {
   std::size_t i = 0;
@@ -36,9 +36,14 @@ HWY_INLINE void interleave(Lanes<kCount> lanes, std::size_t count, std::byte* pa
       else
         return words;
     };
-    T* const out = reinterpret_cast<T*>(packed) + (i * kCount);
-    if constexpr (kCount == 1) hn::StoreU(lane(0), kPacked<T>, out);
-    if constexpr (kCount == 2) hn::StoreInterleaved2(lane(0), lane(1), kPacked<T>, out);
+    auto* const out = reinterpret_cast<std::uint8_t*>(packed) + (i * kCount * sizeof(T));
+    const hn::Repartition<std::uint8_t, std::remove_const_t<decltype(kPacked<T>)>> bytes;
+    if constexpr (kCount == 1) hn::StoreU(hn::BitCast(bytes, lane(0)), bytes, out);
+    if constexpr (kCount == 2) {
+      HWY_ALIGN std::array<T, 2 * kWordLanes> pairs;
+      hn::StoreInterleaved2(lane(0), lane(1), kPacked<T>, pairs.data());
+      std::memcpy(out, pairs.data(), sizeof pairs);
+    }
     if constexpr (kCount == 3) hn::StoreInterleaved3(lane(0), lane(1), lane(2), kPacked<T>, out);
   }
   for (i *= kCount; i < count * kCount; ++i)
