@@ -178,13 +178,14 @@ class NodeAgent final : public Agent {
     Json out{{"voters", voters_()}};
     if (controller_silent()) out["controller_silent"] = true;
     const bool starting = !view_.ever_verified() && context_.uptime() < kLongestStart;
-    if (starting) out["starting"] = true;
     // Clients wait past their 2 s for a quorum that is seen, so it must be one that is expected to serve
     // them.
     const bool has_served =
         !starting && view_.last_heard() && view_.last_heartbeat().catalog != CatalogState::behind;
     const Duration age = context_.runtime.now() - context_.kv.quorum_seen_at();
     if (has_served && age < kUnheardTime) out["quorum_seen_ms_ago"] = std::max(age, Duration()) / 1ms;
+    // A node that has never found the catalog promises none, however long it has run.
+    if (starting || (!election_.registered() && age >= kUnheardTime)) out["starting"] = true;
     return out;
   }
 

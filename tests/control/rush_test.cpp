@@ -1,6 +1,4 @@
 // A rush of handshakes explains a node's silence, but not its refusal.
-#include <gtest/gtest-spi.h>
-
 #include "replicas.h"
 
 namespace microtome::sim {
@@ -60,10 +58,8 @@ TEST(Rush, OfAFullRestartDoesNotPutOffTheNewsThatThereIsNoQuorum) {
     stage.world.weather.read_delay = 2500ms;
     for (NodeId node = 0; node < 4; ++node) stage.world.start(node);
     for (int open = 0; open < 4; ++open) EXPECT_LT(to_ms(time_to_fail(stage)), 2000) << open;
-    stage.clock.sleep(60s);  // A known fault: the nodes no longer say that they are starting.
-    const double told_ms = to_ms(time_to_fail(stage));
-    EXPECT_LT(told_ms, 4000);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(told_ms, 2000), "told_ms");
+    stage.clock.sleep(60s);
+    for (int open = 0; open < 4; ++open) EXPECT_LT(to_ms(time_to_fail(stage)), 2000) << open;
   });
 }
 
