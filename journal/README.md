@@ -214,6 +214,7 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [Seeds past those that the tests run](runs/seeds-past-the-tests.md)
 - [The features of 0.8.0 beside the old ones](runs/new-features-beside-old-ones.md)
 - [A review of the tests that 0.8.0 changed](runs/a-review-of-changed-tests.md)
+- [What 0.8 costs on one machine](runs/what-0-8-costs-on-one-machine.md)
 - [The last check of 0.7.2](runs/the-last-check-of-0-7-2.md)
 - [Final timings on one machine](runs/final-timings.md)
 - [Performance on 24 machines](runs/24-machines.md)
