@@ -7,7 +7,7 @@
 
 #include <csignal>
 #include <cstdlib>
-#include <regex>
+#include <sstream>
 
 #include "base/json_file.h"
 #include "base/runtime.h"
@@ -42,10 +42,13 @@ Result<Version> supported_version(const Path& etcd) {
     ::waitpid(*pid, nullptr, 0);
   }
   const std::string text = read_file(output).value_or("");
-  std::smatch found;
-  if (!std::regex_search(text, found, std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4})\.(\d{1,4}))")))
+  constexpr std::string_view kLabel = "etcd Version: ";
+  const std::size_t label = text.find(kLabel);
+  std::istringstream numbers(label == std::string::npos ? "" : text.substr(label + kLabel.size()));
+  Version version{};
+  char dot = 0;
+  if (!(numbers >> version[0] >> dot >> version[1] >> dot >> version[2]))
     return fail(Code::internal, "`{} --version` gave no version", etcd.string());
-  const Version version{std::stoi(found[1]), std::stoi(found[2]), std::stoi(found[3])};
   if (version >= kOldestEtcd) return version;
   return fail(Code::invalid,
               "{} is etcd {}, and {} or later is needed; unset MICROTOME_ETCD to use the bundled one",
