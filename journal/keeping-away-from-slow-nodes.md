@@ -66,6 +66,22 @@ Each client still draws its own lots, since one hot cube must be split among its
 But they still sent over half of the usual packets. A cube that leaves a slow node goes to six stripes, and one of those is usually on another slow node. With a tenth slow, a slice of 100 cubes has six stripes whose holders are both slow.
 Each is small, but it waits for a slow machine all the same. No choice between two holders can mend that, and [the next data path](the-next-data-path.md) is designed for it.
 
+## What it costs on one machine
+
+With 24 nodes on loopback, [a slice made three times the disk reads](runs/what-0-8-costs-on-one-machine.md). The hedges are the cause. A slice there takes 11 ms, some large ask is nearly always 6 ms overdue, and its other holders are cold.
+These are single runs of `tenth --seed 515 --viewers 20 --seconds 11`, on a host that took a changing part of the machine.
+
+| | Extents asked again | Reads | CPU ms | p99, ms |
+|---|---|---|---|---|
+| 0.7.2 | 1 | 35 | 46.9 | 34 |
+| The product, twice | 107, 120 | 65, 74 | 49.6, 48.4 | 41, 29 |
+| Without the shared weight | 117 | 73 | 47.1 | 24 |
+| No hedge of an ask that has answered in the last 6 ms, twice | 46, 111 | 74, 68 | 59.9, 48.3 | Dropped, 29 |
+| No hedge before a job is 26 ms old (46110d70) | 31 | 91 | 68.2 | Dropped |
+
+Two runs dropped slices, and had a median of about 100 ms. We blame the host, since one did not when it was repeated, but we did not record their stolen time.
+Each of the two mendings failed four tests of hedging, so neither is in the product, and this is a known issue. The second should leave 240 machines as they are, and is the one to finish.
+
 ## Wrong guesses
 
 - We expected the shared weight to do most of the work, as it did in the simulator: there it took the p90 from 115, 107 and 83 ms to 57, 77 and 54.

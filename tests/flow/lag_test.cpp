@@ -1,5 +1,6 @@
 #include "flow/lag.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "flow/outcomes.h"
@@ -112,6 +113,15 @@ TEST(Hedging, SeveralSlowNodesAreAwaitedNoLongerThanOne) {
   cluster->run_for(1s);
   expect_whole(*record);
   EXPECT_LT(to_ms(record->ended - record->started), 30);
+}
+
+TEST(KnownIssues, AJobThatEndsQuicklyAnywayCostsNoSecondReads) {
+  const auto cluster = warm_cluster(24);
+  cluster->nodes[3].turn_wait = 16ms;
+  const auto record = cluster->start(0, 600).second;
+  cluster->run_for(1s);
+  expect_whole(*record);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record->stats.moved_extents, 0), "moved_extents");
 }
 
 }  // namespace
