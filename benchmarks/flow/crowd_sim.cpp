@@ -1,4 +1,4 @@
-// A crowd on a simulated site of any size. It prints waits as p50/p99/late, in ms and in the share that was
+// A crowd on a simulated site of any size. It prints waits as p50/p90/p99/late, in ms and in the share that was
 // dropped or took over 200 ms, and then the costs of a slice. journal/hot-scans.md has the results.
 #include <CLI/CLI.hpp>
 
@@ -11,11 +11,12 @@ constexpr Duration kFaultAfter = 1500ms;  // From the crowd's start.
 constexpr Duration kOnset = 5s;
 constexpr Duration kSample = 250ms;
 
-void inflict(SimSite& site, const std::string& fault) {
+void inflict(SimSite& site, NodeId nodes, const std::string& fault) {
   if (fault == "kill-holder") site.kill(site.busiest_holders()[0]);
   if (fault == "freeze-holder") site.freeze(site.busiest_holders()[0]);
   if (fault == "kill-borrower") site.kill(site.busiest_borrower());
   if (fault == "freeze-borrower") site.freeze(site.busiest_borrower());
+  for (NodeId node = 0; fault == "kill-rack" && node < nodes / 12; ++node) site.kill(node);
   if (fault == "replace") site.replace_scan();
   if (fault == "cut-apart") site.cut_nodes_apart();
 }
@@ -33,7 +34,7 @@ std::string waits(const SimSite& site, bool of_crowd, Duration from, Duration un
     const double ms = site.wait_ms(quantile, of_crowd, from, until);
     return ms >= to_ms(1h) ? INFINITY : ms;
   };
-  return fmt::format("{:.0f}/{:.0f}/{:.1f}%", wait_ms(0.5), wait_ms(0.99), 100 * late / count);
+  return fmt::format("{:.0f}/{:.0f}/{:.0f}/{:.2f}%", wait_ms(0.5), wait_ms(0.9), wait_ms(0.99), 100 * late / count);
 }
 
 // The means for a slice of a span, which ends at two samples of the totals.
@@ -64,7 +65,7 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
   for (Duration at = 0s; at <= end; at += kSample) {
     site.run_until(at);
     totals.push_back(site.totals);
-    if (at == from + kFaultAfter) inflict(site, fault);
+    if (at == from + kFaultAfter) inflict(site, options.nodes, fault);
   }
   site.run_until(end + 10s);
 
@@ -106,6 +107,8 @@ int main(int argc, char** argv) {
   app.add_option("--crowd-seconds", crowd_seconds);
   app.add_option("--calm-quarters", calm_quarters, "The quarters of a second before the crowd");
   app.add_option("--stolen", options.stolen, "The part of its time that the median machine is paused");
+  app.add_option("--slow-machines", options.slow_machines, "Hosts shift as measured ones did, times this");
+  app.add_option("--copies", options.copies);
   app.add_option("--pause-ms", pause_ms, "The median pause");
   app.add_option("--message-us", message_us, "What a node's link spends on each message");
   app.add_option("--caller-us", caller_us, "What a viewer or a borrower spends on each message");
@@ -127,7 +130,7 @@ int main(int argc, char** argv) {
   app.add_flag("!--want-all", options.supersedes, "No slice is dropped for a newer one");
   app.add_option("--fault", fault)
       ->check(CLI::IsMember(
-          {"kill-holder", "freeze-holder", "kill-borrower", "freeze-borrower", "replace", "cut-apart"}));
+          {"kill-holder", "freeze-holder", "kill-borrower", "freeze-borrower", "kill-rack", "replace", "cut-apart"}));
   app.add_flag("--by-time", by_time, "Also print p50 and p99 for each quarter of a second");
   CLI11_PARSE(app, argc, argv);
   options.handshake = handshake_us * 1us;

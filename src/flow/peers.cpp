@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "flow/outlier_weight.h"
 #include "wire/knock.h"
 
 namespace microtome::flow {
@@ -14,7 +15,6 @@ constexpr Duration kWatchInterval = 400ms;
 constexpr Duration kLongestRedial = 8s;
 constexpr Duration kRecovery = 1200ms;  // A node that answers regains its weight e-fold in this time.
 constexpr Duration kHarmlessLag = 10ms;
-constexpr float kLeastWeight = 0.05F;
 constexpr double kLagMargin = 3;  // A node may take this many times the usual wait before it loses weight.
 constexpr double kDeepestLagCut = 0.5;
 constexpr Duration kSlowDisks =
@@ -84,6 +84,7 @@ void Peers::on_gap(Time began, Time now, Duration excused) {
 
 void Peers::on_pong(Peer& peer, const wire::Pong& pong, Time now) {
   peer.revision = pong.revision;
+  peer.on_shed(pong.shed_percent);
   if (pong.number != 0) on_alive(peer, now - ((stamp_of(now) - pong.number) * 1ms));
 }
 
@@ -121,7 +122,7 @@ void Peers::on_lost(Peer& peer, const Error& reason, Time now) {
   peer.refused = true;
   peer.leaving = false;
   peer.successor_bytes.reset();
-  peer.weight = kLeastWeight;  // It will probably come back with an empty cache.
+  peer.weight = Peer::kLeastWeight;  // It will probably come back with an empty cache.
   peer.own_fault.reset();
   if (reason.code == Code::overloaded || peer.bars_token(reason)) peer.own_fault = reason;
   set_reach(peer, true, false);
@@ -159,7 +160,7 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
       std::max(total_load_ / static_cast<double>(peers_.size()), kLoadMargin) + kLoadMargin;
   const auto cut = [&](float from, double to, double deepest) {
     if (!worth_moving(waited, others_wait_ms(peer))) return;
-    peer.weight = std::max(kLeastWeight, static_cast<float>(from * std::max(to, deepest)));
+    peer.weight = std::max(Peer::kLeastWeight, static_cast<float>(from * std::max(to, deepest)));
     peer.cut_at = ended;
   };
   // Only an ask that was sent since the last cut shows whether that was enough. So one pause counts once.
@@ -239,7 +240,9 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   clock_ = clock;
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
   const auto disk_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kDiskRecovery)));
+  const auto shared_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(OutlierWeight::kRecovery)));
   for (Peer& peer : peers_) {
+    peer.shared_weight = std::min(peer.shared_weight * shared_recovery, 1.0F);
     peer.disk_wait_ms /= recovery;
     peer.queue_ms /= recovery;
     // The longer a node is away, the less of what viewers now look at is in its cache.
@@ -247,7 +250,7 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
     if (peer.weight >= 1 || peer.down) peer.slow_disks = false;
     const float gain = peer.slow_disks ? disk_recovery : recovery;
     peer.weight =
-        std::clamp(away ? peer.weight / recovery : peer.weight * gain, kLeastWeight, Peer::kFullWeight);
+        std::clamp(away ? peer.weight / recovery : peer.weight * gain, Peer::kLeastWeight, Peer::kFullWeight);
     if (now < busy_until() && peer.heard_at != Time() && now - peer.heard_at >= kWatchInterval)
       probe(peer, now);
     if (!peer.probed_at) continue;

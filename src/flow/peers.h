@@ -35,6 +35,7 @@ class Port {
 
 struct Peer {
   static constexpr float kFullWeight = 2;
+  static constexpr float kLeastWeight = 0.05F;
 
   NodeId id = 0;
   bool down = false;     // Its connection was refused or broke, and it has not answered since.
@@ -43,6 +44,8 @@ struct Peer {
   bool leaving = false;  // It has said, on its present connection, that it will soon stop.
   // Below 1, it gets only that part of the units that prefer it. The slack above 1 absorbs a lone delay.
   float weight = kFullWeight;
+  float shared_weight = 1;  // The same, as the node last told it to all its clients. See OutlierWeight.
+  std::optional<std::uint8_t> untold_lag;  // In percent. The next ask tells it.
   Duration cut_at{};        // On the listening clock: when it last lost weight.
   bool slow_disks = false;  // They have cost it weight, which it has yet to regain.
   float load = 0;           // The busy part of its time, as it last said.
@@ -80,7 +83,9 @@ struct Peer {
   }
   [[nodiscard]] bool yet_to_admit() const { return queued_at > heard_at; }
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
-  [[nodiscard]] float share() const { return avoided || silent || leaving ? 0 : std::min(weight, 1.0F); }
+  [[nodiscard]] float share() const { return avoided || silent || leaving ? 0 : std::min(weight, shared_weight); }
+  void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
+  void on_shed(std::uint32_t percent) { shared_weight = std::max(1 - (static_cast<float>(percent) / 100), kLeastWeight); }
 };
 
 class Peers {

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/sleep.h"
+#include "flow/outlier_weight.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
 #include "node/tile_session.h"
@@ -48,10 +49,11 @@ Load read_load(store::Store& store) {
 class SocketSession : public wire::Session, TileSession::Host {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
-                const std::string& pass_key, TileService::NameCheck check_name)
+ flow::OutlierWeight& weight, const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
         principal_(principal),
         connection_(connection),
+ weight_(weight),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
@@ -76,11 +78,14 @@ class SocketSession : public wire::Session, TileSession::Host {
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
+  void on_lag(std::uint8_t percent) override { weight_.on_lag(percent, now()); }
+  [[nodiscard]] std::uint8_t shed_percent() const override { return weight_.shed_percent(now()); }
 
   const TileService::NameCheck check_name_;
   const wire::Principal principal_;
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
+  flow::OutlierWeight& weight_;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;
 };
@@ -98,6 +103,7 @@ class BackedCache : public TileService {
   }
   ~BackedCache() override { store_.on_removed({}); }
 
+  [[nodiscard]] flow::OutlierWeight& weight() { return weight_; }
   [[nodiscard]] ExtentCache& cache() const { return *cache_; }
 
   // Called on the loop's thread.
@@ -128,6 +134,7 @@ class BackedCache : public TileService {
   store::Store& store_;
   Borrower borrower_;
   Popularity popularity_;
+  flow::OutlierWeight weight_;
   std::mutex mutex_;
   std::size_t backed_ = 0;
   std::mutex readers_mutex_;
@@ -167,7 +174,7 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
     return std::make_unique<SocketSession>(
-        connection, principal, *MT_TRY(backed.reader_for(connection.loop())), pass_key, check_name);
+        connection, principal, *MT_TRY(backed.reader_for(connection.loop())), backed.weight(), pass_key, check_name);
   });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {

@@ -130,10 +130,11 @@ Result<> TileSession::admit(wire::Ask ask) {
                         allowed.error());
     return allowed;
   }
-  if (ask.dropped > 0) {
-    meters().dropped += ask.dropped;
-    account_->dropped_slices += ask.dropped;
+  if (ask.remarks.dropped > 0) {
+    meters().dropped += ask.remarks.dropped;
+    account_->dropped_slices += ask.remarks.dropped;
   }
+  if (ask.remarks.lag_percent) host_.on_lag(*ask.remarks.lag_percent);
   MT_TRY(wire::check_revision(order.needs));
   if (ask.mode > wire::Ask::Mode::prefetch) return fail(Code::invalid, "an ask has an unknown mode");
   MT_TRY(long_orders_.resolve(ask.id, ask.order));
@@ -255,7 +256,8 @@ void TileSession::answer(Task& task, Fill fill) {
                            .read_us = micros(task.read_at - task.asked_at),
                            .queued_us = micros(task.queued + start -
                                                std::max(task.asked_at, turn_due_since_.value_or(start))),
-                           .popularity = task.popularity});
+                           .popularity = task.popularity,
+ .shed_percent = host_.shed_percent()});
 }
 
 void TileSession::arrive(const Arrival& arrival) {

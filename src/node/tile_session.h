@@ -36,6 +36,9 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     [[nodiscard]] virtual double load() const = 0;
     // How long the frame that is being handled had lain in the socket.
     [[nodiscard]] virtual Duration unread_for() const { return {}; }
+    // As in flow::OutlierWeight, for the whole node.
+    virtual void on_lag(std::uint8_t /*percent*/) {}
+    [[nodiscard]] virtual std::uint8_t shed_percent() const { return 0; }
     // See TileService::NameCheck.
     virtual Result<> check_name(std::string_view /*name*/, VersionId /*id*/) { return {}; }
   };

@@ -73,13 +73,17 @@ Bytes Pong::frame(std::size_t padding_bytes) const {
     out.put(revision);
     out.put(static_cast<std::uint8_t>(rushed ? kRushed : 0));
     put_text(out, std::string(padding_bytes, 0));
+    out.put(shed_percent);
   }
   return out;
 }
 
 Pong Pong::parse(ByteView body) {
   ByteReader in(body);
-  return {in.get<std::uint32_t>(), in.get<Revision>(), (in.get<std::uint8_t>() & kRushed) != 0};
+  Pong pong{in.get<std::uint32_t>(), in.get<Revision>(), (in.get<std::uint8_t>() & kRushed) != 0};
+  get_text(in);
+  pong.shed_percent = in.get<std::uint8_t>();
+  return pong;
 }
 
 void Caller::append_to(Bytes& out) const {
@@ -134,7 +138,7 @@ Result<Failure> Failure::parse(ByteView body) {
 }
 
 void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
-                 std::span<const ExtentId> extents, std::uint16_t dropped, const Spreading& spreading) {
+                 std::span<const ExtentId> extents, const Remarks& remarks, const Spreading& spreading) {
   if (order.caller) order.caller->append_to(out);
   const Frame frame(out, Kind::ask);
   out.put(id);
@@ -147,8 +151,9 @@ void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
   // Later fields go in this counted block, since the extents take the rest of the frame.
   const std::size_t block = out.size();
   out.put(std::uint32_t{0});
-  out.put(static_cast<std::uint16_t>(order.background ? kBackground : 0));
-  out.put(dropped);
+  out.put(static_cast<std::uint8_t>(order.background ? kBackground : 0));
+  out.put(static_cast<std::uint8_t>(remarks.lag_percent ? *remarks.lag_percent + 1 : 0));
+  out.put(remarks.dropped);
   out.put(spreading.threshold);
   put_text(out, text_of(std::as_bytes(std::span(spreading.lenders))));
   out.patch(block, static_cast<std::uint32_t>(out.size() - block - sizeof(std::uint32_t)));
@@ -163,8 +168,9 @@ Result<Ask> Ask::parse(ByteView body) {
            in.get<std::uint64_t>()}};
   ask.order.needs = in.get<Revision>();
   ByteReader block(bytes_of(get_text(in)));
-  ask.order.background = (block.get<std::uint16_t>() & kBackground) != 0;
-  ask.dropped = block.get<std::uint16_t>();
+  ask.order.background = (block.get<std::uint8_t>() & kBackground) != 0;
+  if (const auto lag = block.get<std::uint8_t>(); lag > 0) ask.remarks.lag_percent = lag - 1;
+  ask.remarks.dropped = block.get<std::uint16_t>();
   ask.spreading.threshold = block.get<std::uint32_t>();
   const ByteView lenders = bytes_of(get_text(block));
   if (!in.ok() || in.rest().size() % sizeof(ExtentId) != 0) return malformed();

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,7 @@ struct Pong {
   std::uint32_t number = 0;  // Of the ping that it answers, or 0.
   Revision revision = kRevision;
   bool rushed = false;  // As `in_rush` says on the node.
+  std::uint8_t shed_percent = 0;  // As in Answers.
 
   [[nodiscard]] Bytes frame(std::size_t padding_bytes = 0) const;
   static Pong parse(ByteView body);
@@ -107,6 +109,13 @@ struct Spreading {
   std::vector<std::array<NodeId, 2>> lenders;
 };
 
+// What a client tells a node with an ask, about earlier ones.
+struct Remarks {
+  // Slices that the client has dropped because the cluster was busy. It tells each drop to one node.
+  std::uint16_t dropped = 0;
+  std::optional<std::uint8_t> lag_percent{};  // Of the node's asks since the last such remark. See flow::OutlierWeight.
+};
+
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no
 // more.
 struct Ask {
@@ -123,12 +132,11 @@ struct Ask {
   Mode mode = Mode::may_decline;
   Order order;
   std::vector<ExtentId> extents;
-  // Slices that the client has dropped because the cluster was busy. It tells each drop to one node.
-  std::uint16_t dropped = 0;
+  Remarks remarks{};
   Spreading spreading{};
 
   static void append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
-                     std::span<const ExtentId> extents, std::uint16_t dropped = 0,
+                     std::span<const ExtentId> extents, const Remarks& remarks = {},
                      const Spreading& spreading = {});
   static Result<Ask> parse(ByteView body);
 };
@@ -144,6 +152,7 @@ struct Answers {
   std::uint32_t read_us = 0;     // The start of that time, until its extents were read. 0 if all were cached.
   std::uint32_t queued_us = 0;   // How long the ask lay in the socket, and then waited for its latest turn.
   std::uint32_t popularity = 0;  // Of the ask. See Spreading.
+  std::uint32_t shed_percent = 0;  // The part of its work that the node wants to be spared, by all clients.
 
   static Result<Answers> parse(ByteView body);
 };

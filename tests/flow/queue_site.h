@@ -304,7 +304,7 @@ class Site {
 
   void look_up(const AskPtr& ask) {
     Node& node = nodes_[ask->node];
-    told_drops += ask->frame.dropped;
+    told_drops += ask->frame.remarks.dropped;
     if (hardware_.cache_extents == 0) return cut(ask);
     for (const ExtentId extent : ask->frame.extents) {
       const auto [entry, missed] = node.cached.try_emplace(extent);

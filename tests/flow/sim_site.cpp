@@ -4,6 +4,7 @@
 
 #include "catalog/fill.h"
 #include "client/motion.h"
+#include "flow/outlier_weight.h"
 #include "node/popularity.h"
 #include "node/tile_session.h"
 #include "ops/loan.h"
@@ -111,8 +112,8 @@ struct SimSite::Node : node::Extents {
         id(own_id),
         threads(owner.options_.threads),
         loans(owner, owner.options_.node_bytes_per_s, this) {
-    const double stolen = site.draw_stolen();
-    for (Thread& thread : threads) thread.pauses = site.draw_pauses(stolen);
+    const SimHost host = site.draw_host(SimHost::kOfNodes);
+    for (Thread& thread : threads) thread.pauses = {site.hosts_.next(), kStart, host};
     outbound.pauses = loans.inbound.pauses = threads.front().pauses;  // One core also serves the link.
   }
 
@@ -274,6 +275,7 @@ struct SimSite::Node : node::Extents {
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {ops::LoanJob::kName, [](ByteView parameters) { return running->loan_leaf(parameters); }}};
   node::Popularity popularity;
+  OutlierWeight outlier_weight;
   std::unordered_map<VersionId, Cached> cache;
   std::array<SimQueue, 8> disks;
   SimQueue outbound;
@@ -317,7 +319,7 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
         each_frame(frames.view(), [&](Kind kind, ByteView body) {
           site.totals.pings += kind == Kind::ping ? 1 : 0;
           if (kind == Kind::ping)
-            return send(wire::Pong{ByteReader(body).get<std::uint32_t>()}.frame().view());
+            return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(), .shed_percent = shed_percent()}.frame().view());
           MT_CHECK(session->on_frame(kind, body));
         });
       });
@@ -381,6 +383,8 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
   [[nodiscard]] Time now() const override { return std::max(thread.clock, site.now_); }
   [[nodiscard]] double load() const override { return thread.load; }
   [[nodiscard]] Duration unread_for() const override { return now() - came_at; }
+  void on_lag(std::uint8_t percent) override { node.outlier_weight.on_lag(percent, now()); }
+  [[nodiscard]] std::uint8_t shed_percent() const override { return node.outlier_weight.shed_percent(now()); }
 
   SimSite& site;
   Caller& caller;
@@ -413,7 +417,8 @@ void SimSite::Caller::pump() {
 
 struct SimSite::Viewer {
   explicit Viewer(SimSite& site) : caller(site, site.options_.viewer_bytes_per_s, nullptr) {
-    caller.inbound.pauses = site.draw_pauses(site.draw_stolen());
+    const SimHost host = site.draw_host(SimHost::kOfViewers);
+    caller.inbound.pauses = {site.hosts_.next(), kStart, host};
   }
 
   Caller caller;
@@ -512,9 +517,10 @@ SimSite::SimSite(const SiteOptions& options)
 
 SimSite::~SimSite() = default;
 
-double SimSite::draw_stolen() { return std::min(options_.stolen * hosts_.spread(4), 0.4); }
-
-Pauses SimSite::draw_pauses(double stolen) { return {hosts_.next(), kStart, stolen, options_.pause}; }
+SimHost SimSite::draw_host(SimHost::Theft theft) {
+  if (options_.slow_machines > 0) return SimHost::shifting(hosts_.next(), {theft.median * options_.slow_machines, theft.most});
+  return SimHost::even(std::min(options_.stolen * hosts_.spread(4), 0.4), options_.pause);
+}
 
 bool SimSite::in_crowd(std::uint32_t viewer) const {
   return viewer % 4 != 3 && viewer - (viewer / 4) < options_.crowd;
@@ -530,7 +536,7 @@ ops::Version SimSite::make_version(const std::string& name, const Dims& dims) {
   record.info.volume.type = VoxelType::uint16;
   record.info.levels = 1;
   record.nonce = random_.next();
-  record.layout = catalog::founded_on(members);
+  record.layout = catalog::founded_on(members, options_.copies);
   return versions_[record.id()] = std::make_shared<const ops::OpenVersion>(record);
 }
 

@@ -37,6 +37,9 @@ struct SiteOptions {
   double stolen =
       0;  // The part of its time that the median machine is paused. The worst lose four times that.
   Duration pause = 10ms;  // The median one.
+  // If not 0, the hosts are shifting ones, which take so many times as much as the measured ones did.
+  double slow_machines = 0;
+  std::size_t copies = 2;
   bool spreads = true;
   bool supersedes = false;  // As people's viewers do. Otherwise every slice is wanted, however late.
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
@@ -119,8 +122,7 @@ class SimSite {
   };
 
   void make_trace();
-  [[nodiscard]] double draw_stolen();
-  [[nodiscard]] Pauses draw_pauses(double stolen);
+  [[nodiscard]] SimHost draw_host(SimHost::Theft theft);
   [[nodiscard]] bool in_crowd(std::uint32_t viewer) const;
   [[nodiscard]] ops::Version make_version(const std::string& name, const Dims& dims);
   void at(Time time, Step step);

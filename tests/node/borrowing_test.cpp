@@ -118,7 +118,7 @@ class Borrowing : public testing::Test {
     std::iota(extents.begin(), extents.end(), 0);
     const auto mode = spreading.lenders.empty() ? wire::Ask::Mode::must_answer : wire::Ask::Mode::may_decline;
     Bytes frame;
-    wire::Ask::append(frame, 1, mode, order, extents, 0, spreading);
+    wire::Ask::append(frame, 1, mode, order, extents, {}, spreading);
     wire::Hello hello;
     hello.token = token_;
     Asker asker;

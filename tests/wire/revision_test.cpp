@@ -59,7 +59,7 @@ TEST(Revision, AnAsksLaterFieldsAreNotTakenForExtents) {
   EXPECT_EQ(ask.extents, extents);
   EXPECT_EQ(ask.order.needs, 1);
   EXPECT_TRUE(ask.order.background);
-  EXPECT_EQ(ask.dropped, 3);
+  EXPECT_EQ(ask.remarks.dropped, 3);
 }
 
 TEST(Revision, AnEarlierNodesAnswersHaveNoPopularity) {

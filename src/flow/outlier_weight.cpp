@@ -1,0 +1,47 @@
+#include "flow/outlier_weight.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace microtome::flow {
+namespace {
+
+constexpr Duration kLeastMargin = 3ms;
+constexpr int kMostLagPercent = 200;  // So one long pause counts for little more than a short one.
+// A node loses weight while its mean lag is above this, and the faster the further above.
+constexpr int kBearableLagPercent = 5;
+// A report stands for the time since the last one, so the pace does not depend on the number of clients.
+constexpr Duration kLongestSpan = 20ms;
+// A weight changes only past this debt, so that chance moves no work.
+constexpr Duration kSlack = OutlierWeight::kRecovery / 2;
+constexpr Duration kMostDebt = kSlack + (3 * OutlierWeight::kRecovery);
+
+}  // namespace
+
+// The upper quartile is that of a sound node, as long as at most a quarter are slow.
+Duration lag_bar(std::span<Duration> delays) {
+  const auto quartile = delays.begin() + ((std::ssize(delays) - 1) * 3 / 4);
+  std::ranges::nth_element(delays, quartile);
+  return *quartile + std::max(kLeastMargin, *quartile / 4);
+}
+
+std::uint8_t lag_percent(Duration delay, Duration bar) {
+  return static_cast<std::uint8_t>(std::clamp<std::int64_t>(100 * (delay - bar) / bar, 0, kMostLagPercent));
+}
+
+void OutlierWeight::on_lag(std::uint8_t percent, Time now) {
+  const std::scoped_lock lock(mutex_);
+  if (now <= told_at_) return;
+  const Duration span = std::min(now - std::exchange(told_at_, now), kLongestSpan);
+  const Duration debt = span * std::min<int>(percent, kMostLagPercent) / kBearableLagPercent;
+  recovered_at_ = std::min(std::max(recovered_at_.load(), now) + debt, now + kMostDebt);
+}
+
+std::uint8_t OutlierWeight::shed_percent(Time now) const {
+  const Duration debt = recovered_at_.load() - now - kSlack;
+  if (debt <= 0s) return 0;
+  return static_cast<std::uint8_t>(100 * (1 - std::exp(-to_ms(debt) / to_ms(kRecovery))));
+}
+
+}  // namespace microtome::flow
