@@ -68,6 +68,7 @@ bool Gather::drop_late_jobs() {
 Gather::Run* Gather::next_to_begin() {
   Running all;
   Running viewed;  // Background work waits for all jobs, but no other job waits for it.
+  boost::unordered_flat_set<std::pair<const Pacer*, std::uint8_t>> full_views;
   for (auto& [token, user] : users_) user = {user.jobs, user.begun_at};
   const auto first_of = [](const auto& entry) { return entry.second.runs.begin()->second; };
   const auto firsts = queues_ | std::views::transform(first_of);
@@ -85,7 +86,11 @@ Gather::Run* Gather::next_to_begin() {
     const auto is_open = [&](AskId ask) { return asks_.contains(ask); };
     if (!stalled) all.memory_bytes += run->job->memory_bytes;
     if (!stalled && !background) viewed.memory_bytes += run->job->memory_bytes;
-    if (!stalled || std::ranges::count_if(run->asks, is_open) > kFewAsks) ++run->job->pacer->running;
+    if (stalled && std::ranges::count_if(run->asks, is_open) <= kFewAsks) continue;
+    Pacer& pacer = *run->job->pacer;
+    ++pacer.running;
+    if (run->job->watched && !pacer.may_overlap(run->begun_at, now_))
+      full_views.emplace(&pacer, run->job->view);
   }
   const auto turn = [](const Run& run) {
     const Job& job = *run.job;
@@ -95,6 +100,7 @@ Gather::Run* Gather::next_to_begin() {
   };
   for (Run* run : firsts) {
     if (!run->job->pacer->allows(now_) || room_for(*run->job) == 0) continue;
+    if (run->job->watched && full_views.contains({run->job->pacer.get(), run->job->view})) continue;
     const Running& rivals = run->job->order.background ? all : viewed;
     if (rivals.jobs >= kLeastRunning && rivals.memory_bytes > window_.most()) continue;
     // Up to an equal share, a user is not held up by the others' jobs.
@@ -127,6 +133,7 @@ std::uint64_t Gather::own_bytes(const Job& job) const {
 void Gather::tell_pacer(Run& run) {
   if (run.samples.empty() || !run.outcome.value_or(Result<>())) return;
   const Job& job = *run.job;
+  const Duration distance = job.pacer->measure_distance(percentile(run.samples, 0, &AskSample::transit));
   // An ask that a hedge has overtaken never ends in time to be counted. Its node's unanswered ping stands in.
   for (const AskId id : run.asks) {
     const auto open = asks_.find(id);
@@ -141,7 +148,7 @@ void Gather::tell_pacer(Run& run) {
   const bool all_busy = job.pacer->congested(now_) || load >= kBusyLoad;
   const Duration at_nodes = percentile(run.samples, all_busy ? tail : kMost, &AskSample::queued);
   const Duration transit =
-      percentile(run.samples, kNearlyAllLinks, &AskSample::transit) - (kSlowStartTrips * peers_.round_trip());
+      percentile(run.samples, kNearlyAllLinks, &AskSample::transit) - std::max(distance, kSlowStartTrips * peers_.round_trip());
   // A small window releases a job in several rounds, and an ask waits only for the bytes of its own.
   const double round =
       to_ms(percentile(run.samples, 100, &AskSample::waited)) / to_ms(now_ - run.begun_at + 1us);

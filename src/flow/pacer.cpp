@@ -15,8 +15,22 @@ constexpr int kSmoothing = 6;         // In jobs.
 // once the waits' excesses, less their shortfalls, add up to this. One wait counts for at most a third.
 constexpr Duration kOnsetExcess = 120ms;
 constexpr Duration kNearlyLate = 130ms;  // For a job that may first have waited for a frame.
+constexpr int kSteadiness = 16;          // None of a delay is distance if it varies by one part in so many.
 
 }  // namespace
+
+// A viewer learns of a surge only when a job ends. Each job that it begins until then lengthens the queues,
+// and needs an image of fresh memory.
+bool Pacer::may_overlap(Time begun_at, Time now) const {
+  return begun_at - rests_until_ < kMemory && now - begun_at < std::max(kNearlyLate, usual_job_ * 3 / 2);
+}
+
+// Distance adds the same to every job's transits, while a queue grows and shrinks.
+Duration Pacer::measure_distance(Duration least_transit) {
+  *std::shift_left(least_transits_.begin(), least_transits_.end(), 1) = least_transit;
+  const auto [least, most] = std::ranges::minmax(least_transits_);
+  return std::max(least - (kSteadiness * (most - least)), Duration{});
+}
 
 void Pacer::on_job_ended(const JobSample& job) {
   const Duration delay = std::min(job.queued, kLongest);
@@ -26,13 +40,14 @@ void Pacer::on_job_ended(const JobSample& job) {
     rest_ = excess_ = {};
   }
   usual_job_ += (std::min(job.ended_at - job.begun_at, kTimely) - usual_job_) / 4;
-  // Two long waits are enough where nodes are full.
+  // Two long waits are enough where nodes are full, and so is one that is very long.
   const bool proven = delay > kHarmless && job.nodes_full;
   // Jobs that overlapped met the same queue, which counts once.
   if (job.begun_at >= adapted_at_) {
     adapted_at_ = job.ended_at;
     late_reads_ = job.read > kTimely ? std::min(late_reads_ + 1, kOnsetJobs) : 0;
-    const Duration evidence = proven ? kOnsetExcess / 2 : std::min(delay - kHarmless, kOnsetExcess / 3);
+    const Duration evidence = proven ? std::max(kOnsetExcess / 2, delay - kHarmless)
+                                     : std::min(delay - kHarmless, kOnsetExcess / 3);
     excess_ = rest_ > 0s ? kOnsetExcess : std::clamp(excess_ + evidence, Duration{}, kOnsetExcess);
     if (excess_ == kOnsetExcess)
       rest_ = std::max(rest_ + (((kGain * (delay - kHarmless)) - rest_) / kSmoothing), Duration{});

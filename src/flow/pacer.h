@@ -7,6 +7,7 @@
 // however few slices it takes. journal/admission.md has the measurements.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -38,6 +39,10 @@ class Pacer {
   }
   // Whether a job that began now would probably end over kTimely after it was asked for.
   [[nodiscard]] bool too_late(Time asked_at, Time now) const { return now + usual_job_ - asked_at > kTimely; }
+  // Whether a person's view may begin another job beside one that began then.
+  [[nodiscard]] bool may_overlap(Time begun_at, Time now) const;
+  // Takes the shortest transit of an ended job's asks, and returns how much of any transit is distance.
+  Duration measure_distance(Duration least_transit);
   void on_job_ended(const JobSample& job);
 
   // The runtime keeps these.
@@ -55,6 +60,7 @@ class Pacer {
   std::size_t limit_ = kNoLimit;
   Duration rest_{};
   Duration usual_job_{};
+  std::array<Duration, 3> least_transits_{};  // Of the last jobs.
   Time rests_until_;
   Time adapted_at_;
 };

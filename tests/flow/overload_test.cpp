@@ -151,16 +151,27 @@ TEST(Overload, BackgroundWorkTakesWhatViewersLeaveOfALink) {
   EXPECT_GT(site.boxes_read, 2s / (kSharedLink.shared_link * kColumns) / 4);
 }
 
-// A known fault. The delay is the same at any load, but it came after the viewer had timed its round trip.
+// The delay is the same at any load, but it came after the viewer had timed its round trip. It takes three
+// slices to see that it is steady.
 TEST(Overload, ASteadyDelayIsNotTakenForAQueue) {
   Site site(14, {.round_trip = 100ms});
   site.set_viewers(1);
   const auto span = site.run_for(4s);
   site.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site.score(span).dropped, 0), "dropped");
+  EXPECT_EQ(site.score({site.outcomes.front().asked_at + 750ms, span.second}).dropped, 0);
+  EXPECT_EQ(site.told_drops, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site.score(span).dropped, 0), "dropped");  // A known fault.
 }
 
-// A known fault. A viewer learns of a surge only when a slice ends, and begins more until then.
+TEST(Overload, NewcomersBeginOneSliceUntilTheyKnowOfTheSurge) {
+  Site site(15, kThreads);
+  site.set_viewers(3 * kFitting);
+  const auto span = site.run_for(1500ms);
+  site.run_for(kTimely);
+  EXPECT_GE(site.score(span).timely_per_s, 0.8 * kCapacity);
+}
+
+// A known fault. Those who come last in a surge's first second meet its longest queue.
 TEST(Overload, ASurgeIsSharedOutFromItsStart) {
   Site site(15, kThreads);
   site.set_viewers(3 * kFitting);
