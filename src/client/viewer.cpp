@@ -1,6 +1,7 @@
 #include "client/viewer.h"
 
 #include "flow/gather.h"
+#include "ops/handover.h"
 #include "ops/slice.h"
 
 namespace microtome::client {
@@ -344,7 +345,8 @@ bool Viewer::can_wait(const OpenVersion& version) const {
 void Viewer::learn(const Version& version) {
   Scan& scan = scans_[version->record.info.name];
   if (std::exchange(scan.dormant, false) || !scan.version) scan.used_at = host_.now();
-  if (!scan.version || rank(*version) > rank(*scan.version)) scan.version = version;
+  if (!scan.version || rank(*version) > rank(*scan.version))
+    scan.version = ops::handed_over(scan.version, version, host_.now());
   if (scan.successor && rank(*scan.successor) <= rank(*scan.version)) scan.successor.reset();
   if (scans_.size() > kMaxOpenScans) {
     const auto oldest = std::ranges::min_element(scans_, {}, [&](const auto& entry) {

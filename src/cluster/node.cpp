@@ -35,7 +35,7 @@ namespace {
 
 constexpr unsigned kStopSeconds = 20;
 constexpr int kStartAgain = SIGUSR1;
-constexpr Duration kLongestHandOver = 1s;  // A client whose other holder is away goes on asking.
+constexpr Duration kLongestHandOver = 2s;  // A client whose other holder is away goes on asking.
 constexpr Duration kClaimPeriod = 3s;
 constexpr Duration kPortPatience = 3s;  // A killed process drops its lock a little before its sockets.
 

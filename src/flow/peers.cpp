@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kWatchInterval = 400ms;
 constexpr Duration kLongestRedial = 8s;
 constexpr Duration kRecovery = 1200ms;  // A node that answers regains its weight e-fold in this time.
+constexpr Duration kDeparture = 1500ms;  // The other holders are cold, so they take over bit by bit.
 constexpr Duration kHarmlessLag = 10ms;
 constexpr double kLagMargin = 3;  // A node may take this many times the usual wait before it loses weight.
 constexpr double kDeepestLagCut = 0.5;
@@ -245,6 +246,8 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
     peer.shared_weight = std::min(peer.shared_weight * shared_recovery, 1.0F);
     peer.disk_wait_ms /= recovery;
     peer.queue_ms /= recovery;
+    const auto left = static_cast<float>(to_ms(passed) / to_ms(kDeparture));
+    peer.staying = peer.leaving ? std::max(peer.staying - left, 0.0F) : 1;
     // The longer a node is away, the less of what viewers now look at is in its cache.
     const bool away = peer.avoided || !peer.in_reach();
     if (peer.weight >= 1 || peer.down) peer.slow_disks = false;

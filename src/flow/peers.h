@@ -42,6 +42,7 @@ struct Peer {
   bool silent = false;   // It has left a probe unanswered for a while.
   bool avoided = false;  // Its work was given to other holders, and it has sent nothing since.
   bool leaving = false;  // It has said, on its present connection, that it will soon stop.
+  float staying = 1;     // From then on, the part of its share that it still gets.
   // Below 1, it gets only that part of the units that prefer it. The slack above 1 absorbs a lone delay.
   float weight = kFullWeight;
   float shared_weight = 1;  // The same, as the node last told it to all its clients. See OutlierWeight.
@@ -83,7 +84,7 @@ struct Peer {
   }
   [[nodiscard]] bool yet_to_admit() const { return queued_at > heard_at; }
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
-  [[nodiscard]] float share() const { return avoided || silent || leaving ? 0 : std::min(weight, shared_weight); }
+  [[nodiscard]] float share() const { return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1}); }
   void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
   void on_shed(std::uint32_t percent) { shared_weight = std::max(1 - (static_cast<float>(percent) / 100), kLeastWeight); }
 };

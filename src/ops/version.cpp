@@ -1,6 +1,7 @@
 #include "ops/version.h"
 
 #include "catalog/sides.h"
+#include "ops/handover.h"
 
 namespace microtome::ops {
 
@@ -16,12 +17,26 @@ VersionJob::VersionJob(Version version, std::string operation, ByteView paramete
            version_->record.nonce};
 }
 
-std::vector<flow::Route> VersionJob::route(std::span<const ExtentId> extents) const {
+std::vector<flow::Route> OpenVersion::route(std::span<const ExtentId> extents) const {
   std::vector<flow::Route> routes(extents.size());
-  version_->placement->route(
-      extents, version_->side,
+  placement->route(
+      extents, side,
       [next = routes.data()](Holders holders, std::uint32_t unit) mutable { *next++ = {holders, unit}; });
   return routes;
+}
+
+bool VersionJob::in_handover() const {
+  return version_->handover && version_->handover->lasts_at(deadline.asked_at);
+}
+
+std::vector<flow::Route> VersionJob::route(std::span<const ExtentId> extents) const {
+  std::vector<flow::Route> routes = version_->route(extents);
+  if (in_handover()) version_->handover->amend(routes, extents, deadline.asked_at);
+  return routes;
+}
+
+std::span<const NodeId> VersionJob::nodes() const {
+  return in_handover() ? version_->handover->nodes : version_->nodes;
 }
 
 }  // namespace microtome::ops

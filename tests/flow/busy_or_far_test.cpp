@@ -150,9 +150,16 @@ TEST(Gather, AViewerStartsLessOnlyWhileManyNodesQueueItBehindOthers) {
   EXPECT_EQ(jobs_at_once(*cluster), 8) << "disks need their queues full";
 }
 
-TEST(Gather, ANodeThatIsLeavingIsAskedOnlyForWhatNoOtherHas) {
+TEST(Gather, ANodeThatIsLeavingHandsOverBitByBitAndIsThenAskedOnlyForWhatNoOtherHas) {
   const auto cluster = warm_cluster(6);
   EXPECT_TRUE(cluster->gather.on_frame(0, wire::Kind::leaving, {}, cluster->now));
+  for (int frame = 0; frame < 16; ++frame) {
+    for (int job = 0; job < 10; ++job) {
+      cluster->start(0, 600);
+      cluster->run_for(10ms);
+    }
+    EXPECT_NEAR(std::exchange(cluster->nodes[0].asked, 0), 1000 - (frame * 1000.0 / 15), 200) << frame;
+  }
   for (const bool partner_dead : {false, true}) {
     if (partner_dead) cluster->kill(1);
     const auto record = cluster->start(0, 600).second;
