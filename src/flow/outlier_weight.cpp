@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "flow/trial.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -27,7 +29,7 @@ Duration lag_bar(std::span<Duration> delays) {
 }
 
 std::uint8_t lag_percent(Duration delay, Duration bar) {
-  return static_cast<std::uint8_t>(std::clamp<std::int64_t>(100 * (delay - bar) / bar, 0, kMostLagPercent));
+  return static_cast<std::uint8_t>(std::clamp<std::int64_t>(static_cast<std::int64_t>(trial::kGain * 100) * (delay - bar) / bar, 0, kMostLagPercent));
 }
 
 void OutlierWeight::on_lag(std::uint8_t percent, Time now) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "flow/trial.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -22,6 +24,8 @@ constexpr int kSteadiness = 16;          // None of a delay is distance if it va
 // A viewer learns of a surge only when a job ends. Each job that it begins until then lengthens the queues,
 // and needs an image of fresh memory.
 bool Pacer::may_overlap(Time begun_at, Time now) const {
+  static const bool overlap = trial::get("T_OVERLAP", 0) != 0;
+  if (overlap) return true;
   return begun_at - rests_until_ < kMemory && now - begun_at < std::max(kNearlyLate, usual_job_ * 3 / 2);
 }
 

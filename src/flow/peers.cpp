@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "flow/outlier_weight.h"
+#include "flow/trial.h"
 #include "wire/knock.h"
 
 namespace microtome::flow {
@@ -85,7 +86,7 @@ void Peers::on_gap(Time began, Time now, Duration excused) {
 
 void Peers::on_pong(Peer& peer, const wire::Pong& pong, Time now) {
   peer.revision = pong.revision;
-  peer.on_shed(pong.shed_percent);
+  if (trial::kGain > 0) peer.on_shed(pong.shed_percent);
   if (pong.number != 0) on_alive(peer, now - ((stamp_of(now) - pong.number) * 1ms));
 }
 
@@ -171,6 +172,7 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
     // A client that waits this long makes few asks, and would forget each lesson before the next.
     cut(std::min(peer.weight, 1.0F), others_wait_ms(peer) / read_ms, kDeepestLoadCut);
     peer.slow_disks = true;
+  } else if (trial::kNoOwn) {
   } else if (held && peer.load > bearable_load) {
     // Load is a mean over time and no lone event, so it gets no slack.
     const double demand = peer.load * (1 + (to_ms(*held) / to_ms(kDoubleLoad)));

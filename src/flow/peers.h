@@ -47,6 +47,8 @@ struct Peer {
   float weight = kFullWeight;
   float shared_weight = 1;  // The same, as the node last told it to all its clients. See OutlierWeight.
   std::optional<std::uint8_t> untold_lag;  // In percent. The next ask tells it.
+  float grudge = 0;
+  Time shunned_until;
   Duration cut_at{};        // On the listening clock: when it last lost weight.
   bool slow_disks = false;  // They have cost it weight, which it has yet to regain.
   float load = 0;           // The busy part of its time, as it last said.
