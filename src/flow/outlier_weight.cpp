@@ -35,15 +35,13 @@ std::uint8_t lag_percent(Duration delay, Duration bar) {
 void OutlierWeight::on_lag(std::uint8_t percent, Time now) {
   const std::scoped_lock lock(mutex_);
   if (now <= told_at_) return;
-  const Duration span = std::min(now - std::exchange(told_at_, now), kLongestSpan);
-  const Duration debt = span * std::min<int>(percent, kMostLagPercent) / kBearableLagPercent;
-  recovered_at_ = std::min(std::max(recovered_at_.load(), now) + debt, now + kMostDebt);
+  const Duration passed = now - std::exchange(told_at_, now);
+  mean_ = (mean_ * std::exp(-to_ms(passed) / 2000)) + (percent * std::min(to_ms(passed), 50.0) / 2000);
 }
 
 std::uint8_t OutlierWeight::shed_percent(Time now) const {
-  const Duration debt = recovered_at_.load() - now - kSlack;
-  if (debt <= 0s) return 0;
-  return static_cast<std::uint8_t>(100 * (1 - std::exp(-to_ms(debt) / to_ms(kRecovery))));
+  const std::scoped_lock lock(mutex_);
+  return static_cast<std::uint8_t>(std::min(250.0, mean_ * std::exp(-std::max(0.0, to_ms(now - told_at_)) / 2000)));
 }
 
 }  // namespace microtome::flow

@@ -31,7 +31,8 @@ class OutlierWeight {
   [[nodiscard]] std::uint8_t shed_percent(Time now) const;
 
  private:
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  double mean_ = 0;
   Time told_at_;
   std::atomic<Time> recovered_at_{};  // When it will have made up for all lags, if no more are told.
 };

@@ -42,6 +42,13 @@ void smooth(Duration& mean, Duration sample) {
 
 }  // namespace
 
+void Peer::on_shed(float percent) {
+  static const auto scale = static_cast<float>(trial::get("T_SCALE", 15));
+  static const auto slack = static_cast<float>(trial::get("T_SLACK", 4));
+  mean_lag = percent;
+  shared_weight = percent <= slack ? 1 : std::exp((slack - percent) / scale);
+}
+
 Peer& Peers::add(NodeId id) { return *(index_[id] = &peers_.emplace_back(Peer{.id = id})); }
 
 void Peers::set_reach(Peer& peer, bool down, bool silent) {
@@ -243,9 +250,9 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   clock_ = clock;
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
   const auto disk_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kDiskRecovery)));
-  const auto shared_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(OutlierWeight::kRecovery)));
+  const auto shared_recovery = static_cast<float>(std::exp(to_ms(passed) / 2000));
   for (Peer& peer : peers_) {
-    peer.shared_weight = std::min(peer.shared_weight * shared_recovery, 1.0F);
+    peer.on_shed(peer.mean_lag / shared_recovery);
     peer.disk_wait_ms /= recovery;
     peer.queue_ms /= recovery;
     const auto left = static_cast<float>(to_ms(passed) / to_ms(kDeparture));

@@ -88,7 +88,8 @@ struct Peer {
   [[nodiscard]] double wait_ms() const { return std::max(disk_wait_ms, queue_ms); }
   [[nodiscard]] float share() const { return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1}); }
   void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
-  void on_shed(std::uint32_t percent) { shared_weight = std::max(1 - (static_cast<float>(percent) / 100), kLeastWeight); }
+  float mean_lag = 0;
+  void on_shed(float percent);
 };
 
 class Peers {
