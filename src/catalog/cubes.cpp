@@ -166,6 +166,7 @@ Cubes::~Cubes() {
 const Cubes::Block& Cubes::deal_block(std::uint32_t number) const {
   const std::vector<NodeId>& order = rules_->order;
   auto block = std::make_unique<Block>();
+  static const std::uint32_t kept = std::getenv("STRIPES") != nullptr ? std::atoi(std::getenv("STRIPES")) : kStripes;
   for (std::uint32_t cube = number * kBlockCubes; cube < std::min(count_, (number + 1) * kBlockCubes);
        ++cube) {
     // Each round of the deal starts somewhere else, or a whole column of cubes could fall to one node.
@@ -174,7 +175,7 @@ const Cubes::Block& Cubes::deal_block(std::uint32_t number) const {
     CubeHolders& holders = block->holders[cube % kBlockCubes];
     holders.first = rules_->cells.first_holder(key, order[turn % order.size()]);
     for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe)
-      holders.stripes[stripe] = rules_->cells.second_holder(mix64(key + stripe + 1), holders.first);
+      holders.stripes[stripe] = rules_->cells.second_holder(mix64(key + (stripe % kept) + 1), holders.first);
     if (const auto& steps = rules_->steps) block->amend(holders, key, *steps);
   }
   const Block* rival = nullptr;  // Another thread may have dealt the same cubes meanwhile.
