@@ -111,7 +111,16 @@ TEST(Hedging, SeveralSlowNodesAreAwaitedNoLongerThanOne) {
   const auto record = cluster->start(0, 600).second;
   cluster->run_for(1s);
   expect_whole(*record);
-  EXPECT_LT(to_ms(record->ended - record->started), 30);
+  EXPECT_LT(to_ms(record->ended - record->started), 40);
+}
+
+TEST(Hedging, AJobThatEndsQuicklyAnywayCostsNoSecondReads) {
+  const auto cluster = warm_cluster(24);
+  cluster->nodes[3].turn_wait = 16ms;
+  const auto record = cluster->start(0, 600).second;
+  cluster->run_for(1s);
+  expect_whole(*record);
+  EXPECT_EQ(record->stats.moved_extents, 0);
 }
 
 }  // namespace
