@@ -83,6 +83,7 @@ class StalledClient : TileSession::Host, Extents {
     return reads_.back().extent.id == kUrgent;
   }
 
+  std::vector<bool> bulk;         // Of each look-up.
   std::vector<wire::Kind> kinds;  // Of the first frame of each reply.
 
  private:
@@ -95,8 +96,9 @@ class StalledClient : TileSession::Host, Extents {
   [[nodiscard]] Time now() const override { return {}; }
   [[nodiscard]] double load() const override { return 0; }
 
-  void get(const Demand& /*demand*/, std::span<const ExtentId> extents,
+  void get(const Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& cached) override {
+    bulk.push_back(demand.bulk);
     for (const ExtentId extent : extents) cached.push_back({extent, noise_.data()});
   }
   void unpin(std::span<const geometry::ExtentView> /*extents*/) override {}
@@ -110,6 +112,20 @@ class StalledClient : TileSession::Host, Extents {
   std::size_t unsent_ = 0;
   std::vector<Arrival> reads_;
 };
+
+TEST(TileSession, ASlabOfMoreThanFourPeakSlicesIsBackgroundWork) {
+  for (const std::uint32_t planes : {80, 81}) {
+    StalledClient client;
+    client.ask({512, 512, 128}, {.u = {1, 0, 0},
+                                 .v = {0, 1, 0},
+                                 .width = 512,
+                                 .height = 512,
+                                 .slab = SlabMode::max,
+                                 .samples = planes,
+                                 .w = {0, 0, 1}});
+    EXPECT_EQ(client.bulk.at(0), planes > 80);
+  }
+}
 
 TEST(TileSession, HoldsOneTurnsBytesForAStalledClientWhateverItsPixelsShape) {
   for (const auto& [across, down] : {std::pair(2.65, 2.65), {70.0, 0.1}, {0.1, 70.0}, {0.07, 0.07}}) {
