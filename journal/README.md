@@ -85,6 +85,7 @@ was made. [The manual](../README.md#documentation) describes it as it is.
 - [Audits, assessments and trims of huge scans](huge-audits.md)
 - [One I/O thread on io_uring](disk-io.md)
 - [Reading from the event loop](reading-from-the-loop.md)
+- [Reading in flat batches, and joining neighbours](flat-and-joined-reads.md)
 - [Telling a slow disk from a busy one](disk-scheduler.md)
 - [A disk that hangs](hung-disks.md)
 - [Whose disk it is, and what a failure proves](whose-disk.md)

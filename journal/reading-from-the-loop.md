@@ -25,7 +25,7 @@ CPU for one read of 28 KB from 100 MB/s disks on ext4, in µs, with the checksum
 - **One queue for all ports.** A queue for each thread would need no lock, but no thread would see a disk's whole backlog, so priorities, turns and `late` would be wrong.
   A port wakes another only when its completion makes room for the other's read.
 
-Not built: joining adjacent reads. A node deals extents to its disks by hash, so a slice seldom needs two neighbours in one file. What is left is mostly the kernel's:
+Not built then, but [later](flat-and-joined-reads.md): joining adjacent reads. A node deals extents to its disks by hash, so a slice seldom needs two neighbours in one file. What is left is mostly the kernel's:
 the switch into the thread, the virtual disk's doorbell and the checksum are about a tenth each. A small batch pays the first two alone, so larger asks gain most.
 
 ## What we got wrong
