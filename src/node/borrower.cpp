@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kCacheShare = 4;  // Borrowed extents fill at most one part in so many of the cache.
 constexpr Duration kUpkeepInterval = 250ms;
 constexpr Duration kPatience = Leases::kLeastTerm - kUpkeepInterval;
-constexpr std::size_t kBlobPadding = 64;  // As store::Read promises.
+constexpr std::size_t kBlobPadding = 64;  // As store::Found promises.
 
 struct Meters {
   metrics::Number& extents = metrics::number("borrowed_extents_total", "Extents borrowed to serve a crowd.");
@@ -20,17 +20,17 @@ Meters& meters() {
   return all;
 }
 
-using Reads = boost::unordered_flat_map<ExtentId, store::Read>;
+using Done = decltype(store::Reads::done);
 
 // The cache decodes a blob on the thread that asked for it.
-ops::LoanJob::OnBlob finisher(Reads reads, wire::Loop& loop) {
-  return [reads = std::move(reads), &loop](ExtentId extent, ByteView blob) mutable {
+ops::LoanJob::OnBlob finisher(Done done, wire::Loop& loop) {
+  return [done = std::move(done), &loop](ExtentId extent, ByteView blob) {
     Bytes copy;
     std::fill_n(copy.spare(blob.size() + kBlobPadding) + blob.size(), kBlobPadding, std::byte{});
     copy.append(blob);
     meters().extents += blob.empty() ? 0 : 1;
-    loop.post([done = std::move(reads.at(extent).done), copy = std::move(copy)]() mutable {
-      done(copy.empty() ? store::Outcome::late : store::Outcome::ok, copy.view());
+    loop.post([done, extent, copy = std::move(copy)] {
+      done(std::array{store::Found{extent, copy.empty() ? store::Outcome::late : store::Outcome::ok, copy.view()}});
     });
   };
 }
@@ -49,39 +49,32 @@ Borrower::~Borrower() {
   if (engine_) engine_->stop();
 }
 
-void Borrower::take(const Demand& demand, std::vector<store::Read>& reads, wire::Loop& loop) {
+void Borrower::take(const Demand& demand, store::Reads& reads, wire::Loop& loop) {
   const ops::Lenders& named = *demand.lenders;
   ops::Lenders lenders;
   lenders.scan = named.scan;
   lenders.nonce = named.nonce;
-  Reads borrowed;
-  std::vector<store::Read> declined;
+  std::vector<store::Found> declined;
   const Time now = Clock::now();
   const std::scoped_lock lock(mutex_);
   const bool borrows = demand.may_borrow && connect(now);
   const auto is_member = [&](NodeId node) { return std::ranges::binary_search(members_, node); };
-  for (store::Read& read : std::exchange(reads, {})) {
-    const ExtentId extent = read.extent;
+  for (const ExtentId extent : std::exchange(reads.extents, {})) {
     const Holders& holders = named.of.at(extent);
     if (holders.contains(neighbours_.self)) {
-      reads.push_back(std::move(read));
+      reads.extents.push_back(extent);
     } else if (borrows && std::ranges::all_of(holders, is_member) &&
                leases_.grant({demand.version, extent, demand.type}, now)) {
       lenders.of.emplace(extent, holders);
-      borrowed.emplace(extent, std::move(read));
     } else {
-      declined.push_back(std::move(read));
+      declined.push_back({extent, store::Outcome::late});
     }
   }
   meters().bytes = static_cast<std::int64_t>(leases_.bytes());
-  if (!declined.empty()) {
-    loop.post([declined = std::move(declined)]() mutable {
-      for (store::Read& read : declined) read.done(store::Outcome::late, {});
-    });
-  }
-  if (borrowed.empty()) return;
+  if (!declined.empty()) loop.post([done = reads.done, declined = std::move(declined)] { done(declined); });
+  if (lenders.of.empty()) return;
   auto job = std::make_unique<ops::LoanJob>(ops::LoanJob::Terms{demand.version, demand.type},
-                                            std::move(lenders), finisher(std::move(borrowed), loop));
+                                            std::move(lenders), finisher(reads.done, loop));
   job->deadline = {now};
   engine_->loop().post([this, job = std::move(job)]() mutable {
     if (!expiry_) expiry_.emplace(engine_->loop(), [this] { expire(); });

@@ -22,7 +22,7 @@ class Borrower {
 
   // Takes out of `reads` those of extents that only other nodes hold. Each ends later on `loop`, as `late` if
   // it is not worth borrowing or cannot be had now.
-  void take(const Demand& demand, std::vector<store::Read>& reads, wire::Loop& loop);
+  void take(const Demand& demand, store::Reads& reads, wire::Loop& loop);
 
  private:
   bool connect(Time now);  // Needs the mutex.

@@ -47,8 +47,9 @@ ExtentCache::ExtentCache(Pages arena, std::size_t bytes) : arena_(std::move(aren
 
 void ExtentCache::get(Reader& reader, const Demand& demand, std::span<const ExtentId> extents,
                       std::vector<geometry::ExtentView>& resident) {
-  std::vector<store::Read> reads;
+  std::vector<ExtentId> reads;
   std::vector<ExtentId> hurried;
+  AskerPtr asker;
   const std::size_t before = resident.size();
   resident.reserve(before + extents.size());
   {
@@ -65,8 +66,9 @@ void ExtentCache::get(Reader& reader, const Demand& demand, std::span<const Exte
       const auto [entry, added] =
           loading_.try_emplace(key, Load{.insisted = demand.insist, .bulk = demand.bulk});
       Load& load = entry->second;
-      load.demands.emplace_back(&reader, demand);
-      if (added) reads.push_back(read_for(key, demand, store::Priority::slice));
+      if (!asker) asker = std::make_shared<Asker>(reader, demand);
+      load.askers.push_back(asker);
+      if (added) reads.push_back(key.extent);
       if (demand.bulk) continue;
       if (load.prefetch || load.bulk) hurried.push_back(key.extent);
       load.prefetch = load.bulk = false;
@@ -74,12 +76,12 @@ void ExtentCache::get(Reader& reader, const Demand& demand, std::span<const Exte
   }
   counters().hits += static_cast<std::int64_t>(resident.size() - before);
   counters().misses += static_cast<std::int64_t>(extents.size() + before - resident.size());
-  for (const ExtentId extent : hurried) reader.hurry(demand.version, extent);
-  if (!reads.empty()) reader.read(std::move(reads));
+  read(reader, demand, std::move(reads), store::Priority::slice);
+  if (!hurried.empty()) reader.hurry(demand.version, hurried);
 }
 
 void ExtentCache::prefetch(Reader& reader, const Demand& demand, std::span<const ExtentId> extents) {
-  std::vector<store::Read> reads;
+  std::vector<ExtentId> reads;
   {
     const std::scoped_lock lock(mutex_);
     const Time now = Clock::now();
@@ -93,11 +95,11 @@ void ExtentCache::prefetch(Reader& reader, const Demand& demand, std::span<const
       const Key key{demand.version, extents[index], demand.type};
       if (offsets_[index] == CacheDirectory::kAbsent &&
           loading_.try_emplace(key, Load{.prefetch = true, .bulk = demand.bulk}).second)
-        reads.push_back(read_for(key, demand, store::Priority::prefetch));
+        reads.push_back(key.extent);
     }
   }
   counters().prefetches += std::ssize(reads);
-  if (!reads.empty()) reader.read(std::move(reads));
+  read(reader, demand, std::move(reads), store::Priority::prefetch);
 }
 
 void ExtentCache::unpin(std::span<const geometry::ExtentView> extents) {
@@ -136,41 +138,58 @@ void ExtentCache::clear() {
   directory_.clear();
 }
 
-store::Read ExtentCache::read_for(const Key& key, const Demand& demand, store::Priority priority) {
-  return {key.version,
-          key.extent,
-          demand.bulk ? store::Priority::bulk : priority,
-          !demand.insist && !demand.bulk,
-          demand.client,
-          [this, key](store::Outcome outcome, ByteView blob) { on_read(key, outcome, blob); }};
+void ExtentCache::read(Reader& reader, const Demand& demand, std::vector<ExtentId> extents,
+                       store::Priority priority) {
+  if (extents.empty()) return;
+  reader.read(demand, {demand.version, std::move(extents), demand.bulk ? store::Priority::bulk : priority,
+                       !demand.insist && !demand.bulk, demand.client,
+                       std::bind_front(&ExtentCache::on_read, this, Key{demand.version, 0, demand.type})});
 }
 
-void ExtentCache::on_read(const Key& key, store::Outcome outcome, ByteView blob) {
+// An extent's size is known only once it is decoded, and it is best stored while it is in the CPU's cache. So
+// each takes the lock to find its room, and all are then published together.
+void ExtentCache::on_read(Key key, std::span<const store::Found> found) {
   using Kind = Arrival::Kind;
-  Kind kind = outcome == store::Outcome::late ? Kind::late : Kind::missing;
-  const ByteView packed = outcome == store::Outcome::ok
-                              ? geometry::decode_extent(key.type, blob).value_or(ByteView())
-                              : ByteView();
-  std::unique_lock lock(mutex_);
-  std::optional<std::size_t> offset;
-  if (!packed.empty()) {
-    offset = directory_.reserve(packed.size(), {Clock::now(), loading_.find(key)->second.bulk});
-    kind = offset ? Kind::ready : Kind::retry;  // The extents that are pinned now will soon have been cut.
-  }
-  std::byte* const voxels = offset ? arena_.get() + *offset : nullptr;
-  if (offset) {
+  constexpr std::size_t kUsual = 16;
+  absl::InlinedVector<Arrival, kUsual> arrivals;
+  for (const auto& [extent, outcome, blob] : found) {
+    Arrival& arrival = arrivals.emplace_back(0, outcome == store::Outcome::late ? Kind::late : Kind::missing);
+    key.extent = arrival.extent.id = extent;
+    const auto packed = outcome == store::Outcome::ok ? geometry::decode_extent(key.type, blob).value_or(ByteView()) : ByteView();
+    if (packed.empty()) continue;
+    std::unique_lock lock(mutex_);
+    const auto offset = directory_.reserve(packed.size(), {Clock::now(), loading_.find(key)->second.bulk});
     lock.unlock();
-    geometry::store_extent(packed, voxels);
-    lock.lock();
+    arrival.kind = offset ? Kind::ready : Kind::retry;  // The extents that are pinned now will soon have been cut.
+    if (!offset) continue;
+    geometry::store_extent(packed, arena_.get() + *offset);
+    arrival.extent.voxels = arena_.get() + *offset;
   }
-  const Load load = std::move(loading_.extract(key).mapped());
-  if (offset) directory_.publish(*offset, key, load.demands.size());
-  if (offset && load.forgotten) directory_.withdraw(*offset);
+
+  absl::InlinedVector<AskerPtr, kUsual> askers;
+  absl::InlinedVector<Arrival, kUsual> owed;  // One for each of those.
+  std::unique_lock lock(mutex_);
+  for (const Arrival& arrival : arrivals) {
+    key.extent = arrival.extent.id;
+    const auto entry = loading_.find(key);
+    Load& load = entry->second;
+    if (arrival.kind == Kind::ready) {
+      const std::size_t offset = arrival.extent.voxels - arena_.get();
+      directory_.publish(offset, key, load.askers.size());
+      if (load.forgotten) directory_.withdraw(offset);
+    }
+    for (AskerPtr& asker : load.askers) {
+      // One who insists may have joined a read that was allowed to be late.
+      const bool again = arrival.kind == Kind::late && asker->demand.insist && !load.insisted;
+      owed.push_back({asker->demand.task, again ? Kind::retry : arrival.kind, arrival.extent});
+      askers.push_back(std::move(asker));
+    }
+    loading_.erase(entry);
+  }
   lock.unlock();
-  for (const auto& [reader, demand] : load.demands) {
-    // One who insists may have joined a read that was allowed to be late.
-    const Kind own = kind == Kind::late && demand.insist && !load.insisted ? Kind::retry : kind;
-    reader->deliver(demand, {demand.task, own, {key.extent, voxels}});
+  for (std::size_t first = 0, end = 0; first < askers.size(); first = end) {
+    while (end < askers.size() && askers[end] == askers[first]) ++end;
+    askers[first]->reader.deliver(askers[first]->demand, std::span(owed).subspan(first, end - first));
   }
 }
 

@@ -22,10 +22,10 @@ class ExtentCache {
   class Reader {
    public:
     virtual ~Reader() = default;
-    virtual void read(std::vector<store::Read> reads) = 0;
-    virtual void hurry(VersionId version, ExtentId extent) = 0;
+    virtual void read(const Demand& demand, store::Reads reads) = 0;
+    virtual void hurry(VersionId version, std::span<const ExtentId> extents) = 0;
     // Called on the thread that finished the read, which is another one if that asked first.
-    virtual void deliver(const Demand& demand, const Arrival& arrival) = 0;
+    virtual void deliver(const Demand& demand, std::span<const Arrival> arrivals) = 0;
   };
 
   static Result<std::unique_ptr<ExtentCache>> make(std::size_t bytes);
@@ -53,17 +53,22 @@ class ExtentCache {
   struct Hash {
     std::size_t operator()(const Key& key) const { return mix64(key.version + key.extent); }
   };
+  struct Asker {
+    Reader& reader;
+    Demand demand;
+  };
+  using AskerPtr = std::shared_ptr<const Asker>;
   // A read that is under way.
   struct Load {
-    absl::InlinedVector<std::pair<Reader*, Demand>, 1> demands;
+    absl::InlinedVector<AskerPtr, 1> askers;
     bool prefetch = false;
     bool insisted = false;
     bool bulk = false;       // No viewer has asked for it.
     bool forgotten = false;  // Its version was, since it began.
   };
 
-  store::Read read_for(const Key& key, const Demand& demand, store::Priority priority);
-  void on_read(const Key& key, store::Outcome outcome, ByteView blob);
+  void read(Reader& reader, const Demand& demand, std::vector<ExtentId> extents, store::Priority priority);
+  void on_read(Key key, std::span<const store::Found> found);
 
   Pages arena_;
   std::mutex mutex_;

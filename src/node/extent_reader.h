@@ -24,12 +24,10 @@ class ExtentReader : public Extents, ExtentCache::Reader {
 
   void get(const Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& cached) override {
-    asking_ = &demand;
     cache_.get(*this, demand, extents, cached);
   }
   void unpin(std::span<const geometry::ExtentView> extents) override { cache_.unpin(extents); }
   void prefetch(const Demand& demand, std::span<const ExtentId> extents) override {
-    asking_ = &demand;
     cache_.prefetch(*this, demand, extents);
   }
   std::uint32_t count_ask(const Demand& demand, std::span<const ExtentId> extents, Time now) override {
@@ -40,17 +38,17 @@ class ExtentReader : public Extents, ExtentCache::Reader {
  private:
   ExtentReader(wire::Loop& loop, const ExtentSources& sources, std::unique_ptr<store::ReadPort> port);
 
-  void read(std::vector<store::Read> reads) override;
-  void hurry(VersionId version, ExtentId extent) override { port_->hurry(version, extent); }
-  void deliver(const Demand& demand, const Arrival& arrival) override;
+  void read(const Demand& demand, store::Reads reads) override;
+  void hurry(VersionId version, std::span<const ExtentId> extents) override { port_->hurry(version, extents); }
+  void deliver(const Demand& demand, std::span<const Arrival> arrivals) override;
 
   wire::Loop& loop_;
   ExtentCache& cache_;
   Borrower& borrower_;
   Popularity& popularity_;
-  const Demand* asking_ = nullptr;  // The cache calls `read` only from within `get` and `prefetch`.
   std::unique_ptr<store::ReadPort> port_;
   std::optional<wire::Event> completions_;
+  std::optional<wire::Event> submission_;
 };
 
 }  // namespace microtome::node

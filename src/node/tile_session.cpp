@@ -23,8 +23,8 @@ constexpr Work kFrameWork = 48'000;
 constexpr std::size_t kFrameExtents = 56;
 constexpr Work kLeastWork = 256;  // What an extent costs however small its answer is.
 constexpr std::size_t kMaxReading = 768;
-constexpr std::size_t kMaxBlobDepth = 32;
-constexpr std::int64_t kMaxNodeBlobs = 256;
+constexpr std::size_t kMaxBlobDepth = 128;  // A hard disk needs many reads in its queue, to join them.
+constexpr std::int64_t kMaxNodeBlobs = 1024;
 constexpr std::size_t kMaxTasks = 512;
 constexpr std::size_t kMaxQueuedExtents = 1 << 16;
 constexpr std::uint64_t kBackgroundEvery = 4;  // Of a session's turns, its background work goes first in one.
@@ -149,7 +149,7 @@ Result<> TileSession::admit(wire::Ask ask) {
     last_version_ = {order.scan, order.nonce, id};
   }
   if (!principal_.prefix.empty()) MT_TRY(host_.check_name(name, last_version_.id));
-  const bool background = order.background;
+  const bool background = order.background || leaf.heavy;
   Demand demand{last_version_.id,
                 leaf.type,
                 ask.mode == wire::Ask::Mode::must_answer,

@@ -16,8 +16,9 @@ namespace microtome::ops {
 struct Leaf {
   VoxelType type = VoxelType::uint16;
   geometry::Work work = 0;  // A guess for a typical extent, by which a node picks how many to look up.
-  // Takes decoded extents from the node's cache. Their reads have the priority of a viewer's. It answers at
-  // least one, stops when the allowance is spent, and moves those that it has answered to the front.
+  bool heavy = false;       // The whole request is so much work that it runs as background work.
+  // Takes decoded extents from the node's cache. It answers at least one, stops when the allowance is spent,
+  // and moves those that it has answered to the front.
   std::function<geometry::Progress(std::span<geometry::ExtentView>, geometry::Allowance, Bytes& out)>
       on_voxels;
   // Takes an extent as it is stored. Its read is bulk work, and leaves the cache alone. With `work` it runs

@@ -3,6 +3,13 @@
 namespace microtome::ops {
 namespace {
 
+// Four peak slices. Nobody scrubs through more, and such a request would take several viewers' disks and cache.
+constexpr std::int64_t kMostViewedSamples = 4 * 2560 * 2048;
+
+bool is_heavy(const geometry::Plane& plane) {
+  return std::int64_t{plane.width} * plane.height * plane.planes > kMostViewedSamples;
+}
+
 geometry::Shape shape_of(const Version& version) { return geometry::shape_of(version->record.info); }
 
 // Nobody waits for a read-ahead, so there is none for a plane that is not valid or takes long to plan.
@@ -23,6 +30,7 @@ Result<Leaf> SliceJob::leaf(ByteView parameters) {
   const geometry::Cut cut = MT_TRY(geometry::decode_cut(parameters));
   return Leaf{.type = cut.type(),
               .work = cut.tile_samples(),
+              .heavy = is_heavy(cut.plane()),
               .on_voxels = [cut](std::span<geometry::ExtentView> extents, geometry::Allowance allowance,
                                  Bytes& out) { return cut.cut_tiles(extents, allowance, out); }};
 }

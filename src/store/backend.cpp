@@ -10,8 +10,48 @@
 namespace microtome::store {
 namespace {
 
+class ThreadBackend final : public Backend {
+ public:
+  explicit ThreadBackend(DiskQueue& queue) : queue_(queue) {}
+
+  void start(Transfer& transfer) override {
+    queue_.threads_of(transfer.disk).submit([finished = finished_, &transfer] {
+      const Time began = Clock::now();
+      transfer.perform();
+      transfer.returned_at =
+          transfer.started + (Clock::now() - began);  // The wait for a thread is not the disk's.
+      const std::lock_guard lock(finished->mutex);
+      finished->transfers.push_back(&transfer);
+    });
+  }
+
+  void flush() override {}
+
+  void collect() override {
+    const std::lock_guard lock(finished_->mutex);
+    for (Transfer* transfer : finished_->transfers) transfer->returned = true;
+    finished_->transfers.clear();
+  }
+
+ private:
+  struct Finished {
+    std::mutex mutex;
+    std::vector<Transfer*> transfers;
+  };
+
+  DiskQueue& queue_;
+  const std::shared_ptr<Finished> finished_ = std::make_shared<Finished>();  // A worker may outlive this.
+};
+
+// Whether the kernel has only declined to wait or been interrupted. It may then also stop short, so a thread
+// decides whether the file ends there.
+bool is_unfinished(const Transfer& transfer, std::int64_t result) {
+  return result == -EAGAIN || result == -EINTR || result == -EOPNOTSUPP || (result >= 0 && result < transfer.bytes);
+}
+
 class UringBackend final : public Backend {
  public:
+  explicit UringBackend(DiskQueue& queue) : threads_(queue) {}
   ~UringBackend() override {
     if (ready_) io_uring_queue_exit(&ring_);
   }
@@ -23,23 +63,24 @@ class UringBackend final : public Backend {
     ready_ = io_uring_queue_init(kEntries, &ring_, kDeferred) == 0 ||
              io_uring_queue_init(kEntries, &ring_, 0) == 0;
     // A kernel with this feature, 5.11 or later, keeps completions that overflow the ring.
-    return ready_ && (ring_.features & IORING_FEAT_EXT_ARG) != 0;
+    // A sandbox may let a ring be made and not be entered.
+    return ready_ && (ring_.features & IORING_FEAT_EXT_ARG) != 0 && io_uring_get_events(&ring_) == 0;
   }
 
-  void start(Operation& operation) override { unsent_.push_back(&operation); }
+  void start(Transfer& transfer) override { unsent_.push_back(&transfer); }
 
   void flush() override {
     while (!unsent_.empty() || io_uring_sq_ready(&ring_) > 0) {
       for (; !unsent_.empty() && io_uring_sq_space_left(&ring_) > 0; unsent_.pop_front()) {
-        Operation& operation = *unsent_.front();
+        Transfer& transfer = *unsent_.front();
         io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-        io_uring_prep_rw(operation.is_write ? IORING_OP_WRITE : IORING_OP_READ, entry,
-                         operation.file->descriptor(), operation.data().data(), operation.bytes,
-                         operation.offset);
+        io_uring_prep_rw(transfer.is_write ? IORING_OP_WRITE : IORING_OP_READ, entry,
+                         transfer.file->descriptor(), transfer.data().data(), transfer.bytes,
+                         transfer.offset);
         // A write updates the file's times, and some kernels wait for the journal to do that even when
         // told not to wait. So it is left to the kernel's own threads.
-        if (operation.is_write) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
-        io_uring_sqe_set_data(entry, &operation);
+        if (transfer.is_write) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+        io_uring_sqe_set_data(entry, &transfer);
       }
       // The kernel takes no more while it is short of memory, or while completions overflow their ring.
       if (io_uring_submit(&ring_) <= 0) return;
@@ -47,12 +88,17 @@ class UringBackend final : public Backend {
   }
 
   void collect() override {
+    threads_.collect();
     io_uring_cqe* completion = nullptr;
     // This enters the kernel only if that has flagged completions that are not yet in the ring.
     while (io_uring_peek_batch_cqe(&ring_, &completion, 1) > 0) {
-      auto& operation = *static_cast<Operation*>(io_uring_cqe_get_data(completion));
-      operation.result = completion->res;
-      operation.returned = true;
+      auto& transfer = *static_cast<Transfer*>(io_uring_cqe_get_data(completion));
+      if (is_unfinished(transfer, completion->res)) {
+        threads_.start(transfer);
+      } else {
+        transfer.result = completion->res;
+        transfer.returned = true;
+      }
       io_uring_cqe_seen(&ring_, completion);
     }
   }
@@ -60,42 +106,10 @@ class UringBackend final : public Backend {
  private:
   static constexpr unsigned kEntries = 256;
 
+  ThreadBackend threads_;
   io_uring ring_{};
-  std::deque<Operation*> unsent_;
+  std::deque<Transfer*> unsent_;
   bool ready_ = false;
-};
-
-class ThreadBackend final : public Backend {
- public:
-  explicit ThreadBackend(DiskQueue& queue) : queue_(queue) {}
-
-  void start(Operation& operation) override {
-    queue_.threads_of(operation.disk).submit([finished = finished_, &operation] {
-      const Time began = Clock::now();
-      operation.perform();
-      operation.returned_at =
-          operation.started + (Clock::now() - began);  // The wait for a thread is not the disk's.
-      const std::lock_guard lock(finished->mutex);
-      finished->operations.push_back(&operation);
-    });
-  }
-
-  void flush() override {}
-
-  void collect() override {
-    const std::lock_guard lock(finished_->mutex);
-    for (Operation* operation : finished_->operations) operation->returned = true;
-    finished_->operations.clear();
-  }
-
- private:
-  struct Finished {
-    std::mutex mutex;
-    std::vector<Operation*> operations;
-  };
-
-  DiskQueue& queue_;
-  const std::shared_ptr<Finished> finished_ = std::make_shared<Finished>();  // A worker may outlive this.
 };
 
 // It makes only reads, and tells the kernel to refuse one rather than wait, as for a file's map of blocks or
@@ -109,16 +123,16 @@ class AioBackend final : public Backend {
 
   bool set_up() { return ::syscall(SYS_io_setup, kEntries, &context_) == 0; }
 
-  void start(Operation& operation) override {
-    if (operation.is_write || in_kernel_ + unsent_.size() >= kEntries) return threads_.start(operation);
+  void start(Transfer& transfer) override {
+    if (transfer.is_write || in_kernel_ + unsent_.size() >= kEntries) return threads_.start(transfer);
     iocb& request = unsent_.emplace_back();
-    request.aio_data = reinterpret_cast<std::uintptr_t>(&operation);
+    request.aio_data = reinterpret_cast<std::uintptr_t>(&transfer);
     request.aio_rw_flags = RWF_NOWAIT;
     request.aio_lio_opcode = IOCB_CMD_PREAD;
-    request.aio_fildes = operation.file->descriptor();
-    request.aio_buf = reinterpret_cast<std::uintptr_t>(operation.data().data());
-    request.aio_nbytes = operation.bytes;
-    request.aio_offset = static_cast<std::int64_t>(operation.offset);
+    request.aio_fildes = transfer.file->descriptor();
+    request.aio_buf = reinterpret_cast<std::uintptr_t>(transfer.data().data());
+    request.aio_nbytes = transfer.bytes;
+    request.aio_offset = static_cast<std::int64_t>(transfer.offset);
   }
 
   void flush() override {
@@ -130,7 +144,7 @@ class AioBackend final : public Backend {
         next += taken;
         in_kernel_ += taken;
       } else {
-        threads_.start(operation_of(unsent_[next++].aio_data));
+        threads_.start(transfer_of(unsent_[next++].aio_data));
       }
     }
     unsent_.clear();
@@ -143,15 +157,12 @@ class AioBackend final : public Backend {
     const long count = ::syscall(SYS_io_getevents, context_, 0, events_.size(), events_.data(), &no_wait);
     for (const io_event& event : std::span(events_).first(std::max(count, 0L))) {
       --in_kernel_;
-      Operation& operation = operation_of(event.data);
-      // A read that would have waited may also come back short, so a thread decides whether the file ends
-      // there.
-      if (event.res == -EAGAIN || event.res == -EOPNOTSUPP ||
-          (event.res >= 0 && event.res < operation.bytes)) {
-        threads_.start(operation);
+      Transfer& transfer = transfer_of(event.data);
+      if (is_unfinished(transfer, event.res)) {
+        threads_.start(transfer);
       } else {
-        operation.result = event.res;
-        operation.returned = true;
+        transfer.result = event.res;
+        transfer.returned = true;
       }
     }
   }
@@ -159,8 +170,8 @@ class AioBackend final : public Backend {
  private:
   static constexpr std::size_t kEntries = 128;
 
-  static Operation& operation_of(std::uint64_t data) {
-    return *std::bit_cast<Operation*>(static_cast<std::uintptr_t>(data));
+  static Transfer& transfer_of(std::uint64_t data) {
+    return *std::bit_cast<Transfer*>(static_cast<std::uintptr_t>(data));
   }
 
   ThreadBackend threads_;
@@ -173,7 +184,7 @@ class AioBackend final : public Backend {
 }  // namespace
 
 std::unique_ptr<Backend> Backend::make(DiskQueue& queue, IoMethod best) {
-  if (auto uring = std::make_unique<UringBackend>(); best == IoMethod::io_uring && uring->set_up())
+  if (auto uring = std::make_unique<UringBackend>(queue); best == IoMethod::io_uring && uring->set_up())
     return uring;
   auto aio = std::make_unique<AioBackend>(queue);
   const bool has_aio = best != IoMethod::threads && aio->set_up();

@@ -21,6 +21,12 @@ class Blocks {
   Blocks(std::shared_ptr<Pages> page, std::size_t offset, std::size_t size)
       : page_(std::move(page)), span_(page_->get() + offset, size) {}
 
+  // It does not keep the memory.
+  [[nodiscard]] Blocks part(std::size_t offset, std::size_t size) {
+    Blocks part;
+    part.span_ = span_.subspan(offset, size);
+    return part;
+  }
   [[nodiscard]] std::span<std::byte> span() { return span_; }
 
  private:

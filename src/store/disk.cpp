@@ -12,6 +12,8 @@ namespace {
 constexpr int kMaxStrikes = 64;
 constexpr int kReadStrikes = 4;
 constexpr Duration kRefreshPatience = 250ms;
+// Listing a segment takes under a microsecond, so the paced listings of eight disks take a thousandth of a core.
+constexpr Duration kRestForEachListed = 5ms;
 constexpr std::array kFolders{"drafts", "segments", "notes"};
 
 bool is_draft_name(std::string_view name) {
@@ -68,8 +70,21 @@ bool Disk::unchanged(Look look) {
   if (recheck_ || label_due(look) || writing_.trial_due(Clock::now())) return false;
   if (look == Look::thorough && flaws_unsaved()) return false;
   if (files.change_stamp(root_ / "label") != label_stamp_.load()) return false;
-  const auto stamp = files.change_stamp(root_ / "segments");
-  return stamp == segments_stamp_.load() || (stamp && own_change_ && look == Look::glance);
+  const auto stamp = files.coarse_stamp(root_ / "segments");
+  return stamp && segments_stamp_ != 0 && (changing_ || stamp == segments_stamp_.load());
+}
+
+bool Disk::take_listing_turn() {
+  const Time now = Clock::now();
+  Time due = listing_due_;
+  return mounted_ && now >= due && listing_due_.compare_exchange_strong(due, now + listing_interval_);
+}
+
+// What is wrong with a disk that cannot be listed is for `refresh` to find.
+void Disk::relist() {
+  const std::lock_guard lock(mutex_);
+  if (!mounted_ || files_.change_stamp(root_ / "label") != label_stamp_.load()) return;
+  if (!list_segments(true)) doubt_segments();
 }
 
 void Disk::refresh(Look look) {
@@ -86,10 +101,7 @@ void Disk::refresh(Look look) {
   const bool relabelled = label_stamp_ != label_stamp;
   const bool waiting = use_.fault() && !use_.trial_due(Clock::now()) && !locked_by_another();
   if (waiting && !relabelled) return;
-  if (relabelled) {  // So `unchanged` stays false until the disk has been listed again.
-    segments_stamp_ = 0;
-    own_change_ = false;
-  }
+  if (relabelled) doubt_segments();  // So `unchanged` stays false until the disk has been listed again.
   label_stamp_ = label_stamp;
 
   if (mounted_) check_space();
@@ -227,13 +239,14 @@ Result<> Disk::prepare(bool labelled, bool current) {
   // A disk that has failed must show that it can write before an ingest depends on it.
   if (!current || writing_.fault() || use_.fault()) MT_TRY(write_label(!current));
   reserve_.renew();
-  if (!synced_) segments_stamp_ = 0;
+  if (!synced_) doubt_segments();
   return {};
 }
 
-Result<> Disk::list_segments() {
-  const std::uint64_t stamp = MT_TRY(files_.change_stamp(root_ / "segments"));
-  if (mounted_ && stamp == segments_stamp_) return {};
+Result<> Disk::list_segments(bool forced) {
+  const std::uint64_t stamp = MT_TRY(files_.coarse_stamp(root_ / "segments"));
+  if (!forced && mounted_ && stamp == segments_stamp_) return {};
+  const bool settled = MT_TRY(files_.change_stamp(root_ / "segments")) == stamp;
   const bool may_write = writing_.fault().value_or(Error{Code::overloaded}).code == Code::overloaded;
   std::vector<SegmentName> names;
   for (const std::string& text : MT_TRY(files_.list(root_ / "segments"))) {
@@ -245,8 +258,10 @@ Result<> Disk::list_segments() {
       std::ignore = files_.unlink(path_of(*name));  // Nothing has ever counted on it.
     }
   }
+  const bool as_known = context_.inventory.matches(number_, names);
+  listing_due_ = Clock::now() + listing_interval_ + (kRestForEachListed * std::ssize(names));
   // Another program, or a process that was killed, may have left an entry that is visible but not durable.
-  bool synced = names.empty() || (synced_ && context_.inventory.has_all(number_, names));
+  bool synced = names.empty() || (synced_ && (as_known || context_.inventory.has_all(number_, names)));
   if (!synced && may_write) {
     const auto outcome = files_.sync_folder(root_ / "segments");
     if (!outcome && outcome.error().code == Code::unavailable) return outcome;
@@ -255,12 +270,11 @@ Result<> Disk::list_segments() {
   }
   synced_ = synced;
   note_dependability();
-  context_.inventory.reconcile(number_, std::move(names));
+  if (!as_known) context_.inventory.reconcile(number_, std::move(names));
   // A backup may have been unpacked over a damaged file.
   for (const SegmentPtr& segment : context_.inventory.flawed(number_))
     context_.inventory.note_file_stamp(*segment, files_.change_stamp(path_of(segment->name)).value_or(0));
-  segments_stamp_ = stamp;
-  own_change_ = false;
+  segments_stamp_ = as_known || settled ? stamp : 0;  // Another program may still be at work.
   return {};
 }
 
@@ -268,8 +282,7 @@ Result<> Disk::list_segments() {
 void Disk::set_segments_aside() {
   flaws_aside_.merge(context_.inventory.flaws(number_));
   context_.inventory.reconcile(number_, {});
-  segments_stamp_ = 0;
-  own_change_ = false;
+  doubt_segments();
 }
 
 void Disk::unmount(const Error& why) {

@@ -68,10 +68,10 @@ class Disk {
         use_(options.retry_failed_after),
         writing_(options.retry_failed_after),
         label_interval_(options.label_interval),
+        listing_interval_(options.listing_interval),
         needs_label_(std::ranges::count(options.need_labels, root_) > 0) {}
 
-  // A listing costs milliseconds, and this node's own changes to a folder look like anyone's. So a glance
-  // takes a folder that this node has changed as it should be, and leaves it to the next thorough look.
+  // A glance neither reads the label again nor saves the flaws when they are due.
   enum class Look : std::uint8_t { glance, thorough };
 
   // Takes the disk into use, or notices that it was emptied, replaced or has failed, and brings the
@@ -82,6 +82,13 @@ class Disk {
   void check_space() { note_space(files_.space(root_)); }
   // The next `refresh` reads the label again.
   void recheck() { recheck_ = true; }
+  // The next `refresh` lists the segments, though their folder looks unchanged.
+  void doubt_segments() { segments_stamp_ = 0; }
+  // The folder's stamp hides another program's change that comes in the same moment as one of this node's.
+  // So the folder is also listed at a set pace. The first is true once for each such listing, and never
+  // blocks.
+  bool take_listing_turn();
+  void relist();
   // None unless it has this node's label. It changes nothing.
   std::optional<LabelledDisk> identify();
   // Counts an operation's outcome towards the disk's health. Never blocks.
@@ -153,11 +160,14 @@ class Disk {
   Result<std::optional<Label>> read_label();
   Result<> write_label(bool even_if_full);
   Result<> prepare(bool labelled, bool current);
-  Result<> list_segments();
+  // Unless it is `forced`, it does nothing if only this node has changed the folder.
+  Result<> list_segments(bool forced = false);
   void set_segments_aside();
   void unmount(const Error& why);
 
   // These are in disk_files.cpp, with the public methods that read and change files.
+  // Makes a change to the folder of segments that calls for no listing. Needs the mutex.
+  Result<> change_segments(const std::function<Result<>()>& change);
   Result<> place(Draft& draft, const Path& target);
   Result<> fill_and_place(Draft& draft, ByteView bytes, const Path& target);
   Result<> replace_file(const Path& path, ByteView bytes);
@@ -187,7 +197,9 @@ class Disk {
   Ability use_;
   Ability writing_;
   const Duration label_interval_;
+  const Duration listing_interval_;
   std::atomic<Time> label_read_{};
+  std::atomic<Time> listing_due_ = Time::max();
   std::atomic<std::uint64_t> free_bytes_ = 0;
   std::atomic<std::uint64_t> room_bytes_ = 0;
   std::atomic<std::uint64_t> saved_flaws_ = 0;  // Their revision.
@@ -198,8 +210,8 @@ class Disk {
 
   std::timed_mutex mutex_;  // Keeps the folder and the inventory in step, and guards the rest.
   std::atomic<std::uint64_t> label_stamp_ = 0;  // `unchanged` reads these three without the mutex.
-  std::atomic<std::uint64_t> segments_stamp_ = 0;
-  std::atomic<bool> own_change_ = false;  // Since the last listing.
+  std::atomic<std::uint64_t> segments_stamp_ = 0;  // The coarse one that the inventory is true for, or 0.
+  std::atomic<bool> changing_ = false;  // During `change_segments`.
   bool needs_label_;                      // Until its mount is known.
   bool claimed_ = false;                  // This node has labelled the disk, and has not seen it leave since.
   std::optional<std::uint64_t> known_label_;  // The stamp of the label that `id_` was last read from.

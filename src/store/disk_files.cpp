@@ -37,7 +37,8 @@ Result<std::unique_ptr<Draft>> Disk::draft() {
 // Moves a synced draft into place. A later sync of the folder can succeed though an earlier one's changes
 // were lost, so a failure stands until the file is written again.
 Result<> Disk::place(Draft& draft, const Path& target) {
-  auto placed = draft.move_to(target);
+  const auto move = [&] { return draft.move_to(target); };
+  auto placed = target.parent_path() == root_ / "segments" ? change_segments(move) : move();
   if (!placed && placed.error().code != Code::unavailable) return placed;
   if (placed) placed = files_.sync_folder(target.parent_path());
   const std::lock_guard lock(trust_mutex_);
@@ -54,6 +55,18 @@ bool Disk::unconfirmed(const Path& path) const {
   return unconfirmed_.contains(path);
 }
 
+// The new stamp is taken as this node's own only if the folder was as it was known until then.
+Result<> Disk::change_segments(const std::function<Result<>()>& change) {
+  std::uint64_t before = files_.coarse_stamp(root_ / "segments").value_or(0);
+  if (before != segments_stamp_) doubt_segments();
+  changing_ = true;
+  auto changed = change();
+  const std::uint64_t after = changed && before != 0 ? files_.coarse_stamp(root_ / "segments").value_or(0) : 0;
+  segments_stamp_.compare_exchange_strong(before, after);
+  changing_ = false;
+  return changed;
+}
+
 Result<> Disk::publish(Draft& draft, const SegmentName& name) {
   if (auto synced = files_.sync(draft.file(), root_); !synced) {
     observe(synced.error());
@@ -64,10 +77,10 @@ Result<> Disk::publish(Draft& draft, const SegmentName& name) {
   if (auto placed = place(draft, path_of(name)); !placed) {
     observe(placed.error());
     std::ignore = files_.unlink(path_of(name));  // Or the next process would take it as durable.
+    doubt_segments();
     return placed;
   }
   context_.inventory.add(name, number_);
-  own_change_ = true;
   return {};
 }
 
@@ -84,11 +97,11 @@ Result<> Disk::remove(std::span<const SegmentPtr> segments) {
       if (!is_here(segment)) continue;
       MT_TRY(files_.unlink(path_of(segment->name)));
       context_.inventory.retire(segment);
-      own_change_ = true;
     }
-    return files_.sync_folder(root_ / "segments");
+    return {};
   };
-  auto removed = unlink_all();
+  auto removed = change_segments(unlink_all);
+  if (removed) removed = files_.sync_folder(root_ / "segments");
   if (!removed) observe(removed.error());
   return removed;
 }
@@ -99,7 +112,8 @@ Result<FreedRanges> Disk::read_freed_lists(const SegmentPtr& segment, const std:
   if (const std::uint64_t offset = name.freed_offset(); file->size_when_opened() > offset) {
     const std::uint64_t bytes = file->size_when_opened() - offset;
     if (bytes > kMaxFreedListBytes) return fail(Code::damaged, "it is longer than its name says");
-    Operation read{.file = file, .offset = offset};
+    Operation read{.file = file};
+    read.offset = offset;
     read.disk = number_;
     read.priority = Priority::slice;  // A first read of the version waits for it.
     read.bytes = block_ceil(bytes);

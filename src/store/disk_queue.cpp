@@ -8,10 +8,6 @@ namespace {
 constexpr Duration kLongestFirstBar = 10min;
 constexpr Duration kLongestBar = 30 * 24h;  // One that has ended is remembered for as long.
 
-bool can_hurry(const Operation& operation) {
-  return operation.tag != 0 && operation.priority != Priority::slice;
-}
-
 }  // namespace
 
 bool DiskQueue::Device::refuses(const Operation& read, Time now) const {
@@ -33,7 +29,7 @@ DiskQueue::DiskQueue(std::size_t disks, const Throttle& throttle) : scheduler_(d
   for (Device& device : devices_) device.model.set(throttle);
 }
 
-void DiskQueue::post(Mailbox& port, std::vector<OperationPtr> operations) {
+void DiskQueue::post(Mailbox& port, std::span<Operation* const> operations) {
   if (operations.empty()) return;
   const std::lock_guard lock(mutex_);
   add(port, operations, Clock::now());
@@ -42,53 +38,57 @@ void DiskQueue::post(Mailbox& port, std::vector<OperationPtr> operations) {
 
 void DiskQueue::exchange(Mailbox& port, Exchange& exchange, Time now) {
   const std::lock_guard lock(mutex_);
-  for (const Operation* operation : exchange.finished) {
-    scheduler_.finished(*operation, operation->due);
-    if (operation->is_write || operation->result <= 0) continue;
-    Device& device = devices_[operation->disk];
+  for (const Transfer* transfer : exchange.finished) {
+    scheduler_.finished(*transfer, transfer->due);
+    if (transfer->is_write || transfer->result <= 0) continue;
+    Device& device = devices_[transfer->disk];
     ++device.good_reads;
-    if (!device.bars.empty()) device.bars.erase(range_of(*operation));
+    if (!device.bars.empty()) device.bars.erase(range_of(*transfer));
   }
   exchange.finished.clear();
   add(port, exchange.submitted, now);
+  exchange.submitted.clear();
   decide(&port, now);
   std::swap(exchange.to_start, port.to_start_);
   std::swap(exchange.to_answer, port.to_answer_);
   exchange.watching = port.queued_ > 0 && scheduler_.watching();
 }
 
-void DiskQueue::add(Mailbox& port, std::vector<OperationPtr>& operations, Time now) {
-  for (OperationPtr& operation : operations) {
+void DiskQueue::add(Mailbox& port, std::span<Operation* const> operations, Time now) {
+  for (Operation* operation : operations) {
     operation->port = &port;
     operation->queued = now;
-    if (!operation->is_write && devices_[operation->disk].refuses(*operation, now)) {
+    const Device& device = devices_[operation->disk];
+    // A joined read could pass over a sector that has hung the disk.
+    operation->kin = {operation->joinable && device.bars.empty() ? operation->file.get() : nullptr, &port};
+    if (!operation->is_write && device.refuses(*operation, now)) {
       operation->result = -EIO;
-      port.to_answer_.push_back(std::move(operation));
-      continue;
-    }
-    if (!operation->file || port.closed_ || !scheduler_.add(*operation)) {
+      port.to_answer_.push_back(operation);
+    } else if (!operation->file || port.closed_ || !scheduler_.add(*operation)) {
       operation->late = operation->file != nullptr;
-      port.to_answer_.push_back(std::move(operation));
-      continue;
+      port.to_answer_.push_back(operation);
+    } else {
+      ++port.queued_;
     }
-    ++port.queued_;
-    Operation* const queued = operation.release();
-    if (can_hurry(*queued)) unhurried_.emplace(queued->tag, queued);
   }
-  operations.clear();
 }
 
 // The job has left the scheduler, and is about to go into its port's mailbox.
-OperationPtr DiskQueue::take(Job* job, const Mailbox* caller) {
-  OperationPtr operation(static_cast<Operation*>(job));
-  if (can_hurry(*operation)) {
-    const auto [first, last] = unhurried_.equal_range(operation->tag);
-    const auto found = std::find_if(first, last, [&](const auto& entry) { return entry.second == job; });
-    if (found != last) unhurried_.erase(found);
-  }
-  --operation->port->queued_;
-  if (operation->port != caller) operation->port->alarm.ring();
+Operation& DiskQueue::take(Job* job, const Mailbox* caller) {
+  Operation& operation = *operation_of(job);
+  --operation.port->queued_;
+  if (operation.port != caller) operation.port->alarm.ring();
   return operation;
+}
+
+Transfer& DiskQueue::start(const Run& run, const Mailbox* caller, Time now) {
+  Operation& first = take(run.jobs, caller);
+  for (const Job* job = first.next; job != nullptr; job = job->next) --first.port->queued_;
+  Device& device = devices_[run.disk];
+  device.reads += first.is_write ? 0 : 1;
+  device.read_bytes += first.is_write ? 0 : run.bytes;
+  return first.port->to_start_.emplace_back(run, first.file, first.is_write, first.of_index,
+                                            device.model.admit(now, run.bytes));
 }
 
 void DiskQueue::decide(const Mailbox* caller, Time now) {
@@ -100,26 +100,18 @@ void DiskQueue::decide(const Mailbox* caller, Time now) {
   const std::size_t failed = actions_.late.size();
   scheduler_.decide(now, actions_);
   for (std::size_t i = 0; i < actions_.late.size(); ++i) {
-    OperationPtr operation = take(actions_.late[i], caller);
-    operation->late = i >= failed;
-    operation->result = -ETIMEDOUT;
-    late_reads += operation->late ? 1 : 0;
-    operation->port->to_answer_.push_back(std::move(operation));
+    Operation& operation = take(actions_.late[i], caller);
+    operation.late = i >= failed;
+    operation.result = -ETIMEDOUT;
+    late_reads += operation.late ? 1 : 0;
+    operation.port->to_answer_.push_back(&operation);
   }
-  for (Job* job : actions_.sample) {
-    auto& operation = static_cast<Operation&>(*job);
-    operation.port->to_answer_.push_back(operation.stand_in());
-    operation.port->to_answer_.back()->late = true;
+  for (const Run& run : actions_.start) start(run, caller, now);
+  for (const Run& run : actions_.sample) {
+    Operation& operation = *operation_of(std::exchange(start(run, caller, now).jobs, nullptr));
+    operation.late = true;
     ++late_reads;
-    actions_.start.push_back(job);
-  }
-  for (Job* job : actions_.start) {
-    OperationPtr operation = take(job, caller);
-    Device& device = devices_[operation->disk];
-    operation->due = device.model.admit(now, operation->bytes);
-    device.reads += operation->is_write ? 0 : 1;
-    device.read_bytes += operation->is_write ? 0 : operation->bytes;
-    operation->port->to_start_.push_back(std::move(operation));
+    operation.port->to_answer_.push_back(&operation);
   }
   actions_.start.clear();
   actions_.late.clear();
@@ -133,8 +125,8 @@ void DiskQueue::close(Mailbox& port) {
   for (std::size_t disk = 0; disk < devices_.size() && port.queued_ > 0; ++disk)
     scheduler_.abandon(disk, jobs);
   for (Job* job : jobs) {
-    if (static_cast<Operation*>(job)->port == &port) {
-      port.to_answer_.push_back(take(job, nullptr));
+    if (operation_of(job)->port == &port) {
+      port.to_answer_.push_back(&take(job, nullptr));
       port.to_answer_.back()->late = true;
     } else {
       job->refusable = false;  // It had its place.
@@ -149,26 +141,26 @@ void DiskQueue::report_hang(std::size_t disk, bool hung) {
   devices_.at(disk).hang_reports += hung ? 1 : -1;
 }
 
-void DiskQueue::report_slow_failure(const Operation& operation, Time now) {
-  if (operation.is_write) return;
+void DiskQueue::report_slow_failure(const Transfer& transfer, Time now) {
+  if (transfer.is_write) return;
   const std::lock_guard lock(mutex_);
-  Device& device = devices_.at(operation.disk);
+  Device& device = devices_.at(transfer.disk);
   std::erase_if(device.bars, [&](const auto& bar) {
     return !bar.second.ends_index && bar.second.until + kLongestBar <= now;
   });
-  Bar& bar = device.bars[range_of(operation)];
-  if (operation.started < bar.until) return;  // It was under way beside the read that set the bar.
+  Bar& bar = device.bars[range_of(transfer)];
+  if (transfer.started < bar.until) return;  // It was under way beside the read that set the bar.
   // A disk that has read nothing in between may be cut off as a whole.
   const Duration grown = device.good_reads > bar.good_reads ? 2 * bar.length : 0s;
   const Duration length =
-      std::clamp(grown, std::min(10 * (now - operation.started), kLongestFirstBar), kLongestBar);
-  bar = {now + length, length, device.good_reads, operation.of_index && grown > 0s};
+      std::clamp(grown, std::min(10 * (now - transfer.started), kLongestFirstBar), kLongestBar);
+  bar = {now + length, length, device.good_reads, transfer.of_index && grown > 0s};
 }
 
 // A queued read means a busy disk, whose next completion brings the next decision.
-void DiskQueue::hurry(std::uint64_t tag) {
+void DiskQueue::hurry(std::span<const std::uint64_t> tags) {
   const std::lock_guard lock(mutex_);
-  while (auto found = unhurried_.extract(tag)) scheduler_.hurry(*found.mapped());
+  scheduler_.hurry(tags);
 }
 
 void DiskQueue::set_throttle(std::size_t disk, const Throttle& throttle) {

@@ -6,7 +6,6 @@
 #include <deque>
 #include <map>
 #include <mutex>
-#include <unordered_map>
 
 #include "base/metrics.h"
 #include "base/pool.h"
@@ -35,8 +34,8 @@ class Mailbox {
   friend class DiskQueue;
   std::atomic<bool> closed_ = false;
   std::size_t queued_ = 0;  // In the scheduler.
-  std::vector<OperationPtr> to_start_;
-  std::vector<OperationPtr> to_answer_;
+  std::vector<Transfer> to_start_;
+  std::vector<Operation*> to_answer_;
 };
 
 class DiskQueue {
@@ -44,18 +43,18 @@ class DiskQueue {
   // One visit of a port's thread. The port keeps it, for its vectors' memory.
   struct Exchange {
     // From the port.
-    std::vector<OperationPtr> submitted;
-    std::vector<const Operation*> finished;  // In order of `due`, which is when each finished.
+    std::vector<Operation*> submitted;
+    std::vector<const Transfer*> finished;  // In order of `due`, which is when each finished.
     // To the port.
-    std::vector<OperationPtr> to_start;   // With `due` set by the throttle.
-    std::vector<OperationPtr> to_answer;  // With their outcomes.
+    std::vector<Transfer> to_start;   // With `due` set by the throttle.
+    std::vector<Operation*> to_answer;  // With their outcomes.
     bool watching = false;                // Time alone could make one of its queued reads late.
   };
 
   DiskQueue(std::size_t disks, const Throttle& throttle);
 
   // From a thread that is not the port's.
-  void post(Mailbox& port, std::vector<OperationPtr> operations);
+  void post(Mailbox& port, std::span<Operation* const> operations);
   void exchange(Mailbox& port, Exchange& exchange, Time now);
   // The port's queued operations, and any that it is given later, are answered as late.
   void close(Mailbox& port);
@@ -66,9 +65,9 @@ class DiskQueue {
   // again though the disk has read other data since, the bar is twice as long as the last. So a sector that
   // nothing may write over hangs its disk ever more rarely. Those bytes are then never again read as an
   // index.
-  void report_slow_failure(const Operation& operation, Time now);
+  void report_slow_failure(const Transfer& transfer, Time now);
 
-  void hurry(std::uint64_t tag);
+  void hurry(std::span<const std::uint64_t> tags);  // In rising order.
   void set_throttle(std::size_t disk, const Throttle& throttle);
   Throttle throttle(std::size_t disk);
   DiskActivity activity(std::size_t disk);
@@ -79,7 +78,7 @@ class DiskQueue {
  private:
   using Range =
       std::tuple<std::uint64_t, std::uint64_t, std::uint32_t>;  // A file's stamp, an offset and bytes.
-  static Range range_of(const Operation& read) {
+  static Range range_of(const auto& read) {
     return {read.file->stamp_when_opened(), read.offset, read.bytes};
   }
 
@@ -103,14 +102,14 @@ class DiskQueue {
   };
 
   // These need the mutex. `caller` is the port whose thread this is, which need not be woken.
-  void add(Mailbox& port, std::vector<OperationPtr>& operations, Time now);
+  void add(Mailbox& port, std::span<Operation* const> operations, Time now);
   void decide(const Mailbox* caller, Time now);
-  OperationPtr take(Job* job, const Mailbox* caller);
+  static Operation& take(Job* job, const Mailbox* caller);
+  Transfer& start(const Run& run, const Mailbox* caller, Time now);
 
   std::mutex mutex_;
-  Scheduler scheduler_;  // It owns the operations that it holds.
+  Scheduler scheduler_;
   Actions actions_;
-  std::unordered_multimap<std::uint64_t, Operation*> unhurried_;  // Queued reads that no slice awaits.
   std::deque<Device> devices_;
 };
 

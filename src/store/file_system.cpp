@@ -180,6 +180,11 @@ class RealFileSystem final : public FileSystem {
     const auto time = std::chrono::abs(now - changed) < 50ms ? now : changed;
     return identity_of(about) + time.count();
   }
+  Result<std::uint64_t> coarse_stamp(const Path& path) override {
+    struct stat about{};
+    MT_TRY(check(::stat(path.c_str(), &about), path));
+    return identity_of(about) + change_time(about).count();
+  }
   Result<Space> space(const Path& folder) override {
     struct statfs volume{};
     // Going through a descriptor also shows a process that has none left.

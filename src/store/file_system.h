@@ -90,6 +90,9 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list(const Path& folder) = 0;
   // While this stays the same, the file's bytes or the folder's entries have not changed.
   virtual Result<std::uint64_t> change_stamp(const Path& path) = 0;
+  // The same once the last change is old. Until then it does not move by itself, as `change_stamp` does, and
+  // so it may overlook a second change within one tick of the file system's clock.
+  virtual Result<std::uint64_t> coarse_stamp(const Path& path) { return change_stamp(path); }
   virtual Result<Space> space(const Path& folder) = 0;
 };
 

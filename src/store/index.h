@@ -56,7 +56,7 @@ struct Index {
   }
   // Whether the copy is sound, and would also be found after a power cut, as far as is known.
   [[nodiscard]] bool dependable(const Entry& entry, const Disks& disks) const;
-  // The read of an entry's record, without a priority or a callback.
+  // The read of an entry's record, without a priority or an owner.
   [[nodiscard]] Operation read_of(const Entry& entry) const;
 
   Freshness freshness;

@@ -34,7 +34,8 @@ std::vector<Opened> open_all(Context& context, Disks& disks, const std::vector<S
 }  // namespace
 
 Operation read_range(const Index::Source& source, std::uint64_t offset, std::uint64_t bytes) {
-  Operation read{.file = source.file, .offset = block_floor(offset)};
+  Operation read{.file = source.file};
+  read.offset = block_floor(offset);
   read.disk = source.segment->disk;
   read.bytes = block_ceil(offset + bytes) - read.offset;
   return read;
@@ -68,6 +69,7 @@ std::vector<Result<Index::Source>> open_sources(Context& context, Disks& disks,
       sources.emplace_back(Index::Source{segment, *std::move(file), !freed, stamps[i]});
       continue;
     }
+    if (file.error().code == Code::not_found && segment->usable()) disks[segment->disk].doubt_segments();
     if (file.error().code == Code::unavailable) disks[segment->disk].observe(file.error());
     if (file.error().code != Code::overloaded) note_bad_index(context, disks, segment, file.error().message);
     sources.emplace_back(std::unexpected(file.error()));

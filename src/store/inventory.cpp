@@ -16,6 +16,10 @@ std::uint64_t file_bytes(const SegmentName& name) {
   return block_ceil(name.record_bytes + name.tail_bytes());
 }
 
+std::uint64_t hash_of(const SegmentName& name) {
+  return mix64(mix64(mix64(mix64(name.version) + name.serial) + name.record_bytes) + name.blobs);
+}
+
 // Random, so that a restart changes it, and below 2^53, so that JSON keeps it exact.
 std::uint64_t first_loss_stamp() {
   std::random_device random;
@@ -52,6 +56,7 @@ void Segment::keep_recovered(std::shared_ptr<const RecoveredIndex> index) {
 
 Inventory::Inventory(std::size_t disks)
     : used_bytes_(disks),
+      digests_(disks),
       flaws_revisions_(disks),
       relapses_(disks),
       serial_(std::chrono::system_clock::now().time_since_epoch() / 1ns),
@@ -84,6 +89,7 @@ void Inventory::add_locked(const SegmentName& name, std::uint32_t disk) {
   version.segments.push_back(std::make_shared<Segment>(name, disk));
   version.revision = ++revision_;
   used_bytes_.at(disk) += file_bytes(name);
+  digests_.at(disk) += hash_of(name);
   serial_ = std::max(serial_, name.serial);
 }
 
@@ -99,6 +105,7 @@ void Inventory::retire_locked(const SegmentPtr& segment) {
   count_relapses_locked(*segment, 0);
   flaws_revisions_.at(segment->disk) += in_doubt_.erase(segment);
   used_bytes_.at(segment->disk) -= file_bytes(segment->name) - segment->freed_.hole_bytes();
+  digests_.at(segment->disk) -= hash_of(segment->name);
   version->second.revision = ++revision_;
   if (version->second.segments.empty()) versions_.erase(version);
 }
@@ -133,6 +140,13 @@ SegmentPtr Inventory::find_locked(std::uint32_t disk, const SegmentName& name) c
   const auto found = std::ranges::find_if(
       segments, [&](const SegmentPtr& segment) { return segment->disk == disk && segment->name == name; });
   return found == segments.end() ? nullptr : *found;
+}
+
+bool Inventory::matches(std::uint32_t disk, std::span<const SegmentName> names) const {
+  std::uint64_t digest = 0;
+  for (const SegmentName& name : names) digest += hash_of(name);
+  const std::lock_guard lock(mutex_);
+  return digest == digests_.at(disk);
 }
 
 bool Inventory::has_all(std::uint32_t disk, std::span<const SegmentName> names) const {

@@ -95,6 +95,8 @@ class Inventory {
   void retire(const SegmentPtr& segment);
   // Makes the disk's segments these. One that has vanished or appeared changes the loss stamp.
   void reconcile(std::uint32_t disk, std::vector<SegmentName> names);
+  // Whether the disk's segments are just these, by a 64-bit digest. It holds the lock only for a moment.
+  [[nodiscard]] bool matches(std::uint32_t disk, std::span<const SegmentName> names) const;
   [[nodiscard]] bool has_all(std::uint32_t disk, std::span<const SegmentName> names) const;
   // The records that begin within the ranges have been freed.
   void note_freed(Segment& segment, std::span<const ByteRange> ranges);
@@ -141,6 +143,7 @@ class Inventory {
   std::map<VersionId, Version> versions_;
   std::set<SegmentPtr> in_doubt_;  // Those in which a read has failed.
   std::vector<std::uint64_t> used_bytes_;
+  std::vector<std::uint64_t> digests_;  // For each disk, the sum of its segments' names' hashes.
   std::vector<std::uint64_t> flaws_revisions_;
   // For each disk, its segments' flaws, each times its segment's `repairs_`.
   std::vector<std::atomic<std::uint64_t>> relapses_;

@@ -5,6 +5,40 @@
 #include <condition_variable>
 
 namespace microtome::store {
+namespace {
+
+// It owns itself until it is answered.
+struct Errand final : Operation::Owner {
+  void answer(std::span<Operation* const> /*operations*/) override {
+    const std::unique_ptr<Errand> self(this);
+    done(operation);
+  }
+
+  Operation operation;
+  std::function<void(const Operation&)> done;
+};
+
+class Awaited final : public Operation::Owner {
+ public:
+  explicit Awaited(std::size_t count) : left_(count) {}
+
+  void answer(std::span<Operation* const> operations) override {
+    const std::lock_guard lock(mutex_);
+    left_ -= operations.size();
+    if (left_ == 0) all_done_.notify_one();
+  }
+  void wait() {
+    std::unique_lock lock(mutex_);
+    all_done_.wait(lock, [this] { return left_ == 0; });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable all_done_;
+  std::size_t left_;
+};
+
+}  // namespace
 
 IoThread::IoThread(DiskQueue& queue, Fd timer, const PortOptions& options)
     : queue_(queue), port_(queue, std::move(timer), options), thread_([this] {
@@ -13,28 +47,21 @@ IoThread::IoThread(DiskQueue& queue, Fd timer, const PortOptions& options)
         port_.drain();
       }) {}
 
-void IoThread::submit(OperationPtr operation) {
-  std::vector<OperationPtr> one;
-  one.push_back(std::move(operation));
-  queue_.post(mailbox(), std::move(one));
+void IoThread::submit(Operation operation, std::function<void(const Operation&)> done) {
+  auto errand = std::make_unique<Errand>();
+  errand->operation = std::move(operation);
+  errand->done = std::move(done);
+  Operation* const placed = &errand->operation;
+  placed->owner = errand.release();
+  queue_.post(mailbox(), {&placed, 1});
 }
 
 void IoThread::run(std::span<Operation> operations) {
-  std::mutex mutex;
-  std::condition_variable all_done;
-  std::size_t left = operations.size();
-  std::vector<OperationPtr> batch;
-  for (Operation& home : operations) {
-    batch.push_back(std::make_unique<Operation>(std::exchange(home, {})));
-    batch.back()->done = [&, place = &home](Operation& operation) {
-      const std::lock_guard lock(mutex);
-      *place = std::move(operation);
-      if (--left == 0) all_done.notify_one();
-    };
-  }
-  queue_.post(mailbox(), std::move(batch));
-  std::unique_lock lock(mutex);
-  all_done.wait(lock, [&] { return left == 0; });
+  Awaited awaited(operations.size());
+  std::vector<Operation*> batch;
+  for (Operation& operation : operations) batch.emplace_back(&operation)->owner = &awaited;
+  queue_.post(mailbox(), batch);
+  awaited.wait();
 }
 
 void IoThread::stop() {

@@ -12,10 +12,11 @@ class IoThread {
   ~IoThread() { stop(); }
 
   [[nodiscard]] Mailbox& mailbox() { return port_.mailbox(); }
-  void submit(OperationPtr operation);
-  // Blocks until all are done. Their `done` is not used, and their outcomes are left in them.
+  // `done` runs on the thread, and must not block.
+  void submit(Operation operation, std::function<void(const Operation&)> done);
+  // Blocks until all are done, and leaves their outcomes in them.
   void run(std::span<Operation> operations);
-  // Answers the queued operations as late and waits for the rest. Only their `done` may submit more.
+  // Answers the queued operations as late and waits for the rest. Only their owners may submit more.
   void stop();
 
  private:

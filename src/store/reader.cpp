@@ -1,5 +1,6 @@
 #include "store/reader.h"
 
+#include <absl/container/inlined_vector.h>
 #include <sys/resource.h>
 
 namespace microtome::store {
@@ -18,81 +19,145 @@ std::size_t descriptor_budget() {
   return std::min<std::size_t>(limit.rlim_cur / 4, 8192);
 }
 
-OperationPtr refusal(Read read, Outcome outcome) {
-  return std::make_unique<Operation>(
-      Operation{.done = [done = std::move(read.done), outcome](Operation&) mutable { done(outcome, {}); }});
-}
-
 }  // namespace
+
+// The operations of one call, side by side. Once they are handed over, it owns itself until all are answered.
+class Reader::Batch final : public Operation::Owner {
+ public:
+  Batch(Reader& reader, Mailbox& port, Reads reads) : reader_(reader), port_(port), reads_(std::move(reads)) {
+    items_.reserve(reads_.extents.size());
+  }
+
+  [[nodiscard]] std::span<const ExtentId> extents() const { return reads_.extents; }
+  [[nodiscard]] Reads with_extents(std::vector<ExtentId> extents) const {
+    return {reads_.version, std::move(extents), reads_.priority, reads_.may_be_late, reads_.client, reads_.done};
+  }
+
+  void refuse(ExtentId extent, Outcome outcome) { items_.emplace_back(Operation(), extent, outcome); }
+
+  void fetch(const std::shared_ptr<const Index>& index, const Index::Entry& entry) {
+    if (indexes_.empty() || indexes_.back() != index) indexes_.push_back(index);
+    const SegmentPtr& segment = index->sources[entry.source].segment;
+    Item& item = items_.emplace_back(index->read_of(entry), entry.extent, Outcome::ok, &segment, &entry);
+    item.priority = reads_.priority;
+    item.may_be_late =
+        item.priority == Priority::prefetch || (item.priority == Priority::slice && reads_.may_be_late);
+    item.refusable = true;
+    item.client = reads_.client;
+    item.tag = tag_of(reads_.version, entry.extent);
+    item.joinable = !segment->flawed();
+  }
+
+  static void hand_over(std::unique_ptr<Batch> batch, std::vector<Operation*>& operations) {
+    for (Item& item : batch->items_) operations.emplace_back(&item)->owner = batch.get();
+    batch->unanswered_ = batch->items_.size();
+    if (Batch& owner = *batch; owner.unanswered_ > 0) owner.self_ = std::move(batch);
+  }
+
+  void answer(std::span<Operation* const> operations) override {
+    absl::InlinedVector<Found, 16> found;
+    std::vector<ExtentId> again;  // There may be another copy.
+    for (Operation* operation : operations) {
+      Item& item = static_cast<Item&>(*operation);
+      if (item.late || item.refusal != Outcome::ok) {
+        found.push_back({item.extent, item.late ? Outcome::late : item.refusal});
+      } else if (const auto blob = take_blob(reader_.context_, reader_.disks_[item.disk], *item.segment,
+                                             *item.entry, item)) {
+        found.push_back({item.extent, Outcome::ok, *blob});
+      } else {
+        again.push_back(item.extent);
+      }
+    }
+    if (!again.empty()) reader_.post(with_extents(std::move(again)), port_, Condition::sound);
+    if (!found.empty()) reads_.done(found);
+    for (Operation* operation : operations) operation->buffer = {};
+    unanswered_ -= operations.size();
+    if (unanswered_ == 0) self_.reset();
+  }
+
+ private:
+  struct Item : Operation {
+    ExtentId extent = 0;
+    Outcome refusal = Outcome::ok;
+    const SegmentPtr* segment = nullptr;  // These two are in one of `indexes_`.
+    const Index::Entry* entry = nullptr;
+  };
+
+  Reader& reader_;
+  Mailbox& port_;
+  const Reads reads_;
+  std::vector<Item> items_;
+  std::vector<std::shared_ptr<const Index>> indexes_;
+  std::size_t unanswered_ = 0;
+  std::unique_ptr<Batch> self_;
+};
 
 Reader::Reader(Context& context, Disks& disks, std::size_t max_bytes)
     : context_(context), disks_(disks), cache_(max_bytes, descriptor_budget()) {}
 
-std::vector<OperationPtr> Reader::plan(std::vector<Read> reads, Mailbox& port, Condition worst) {
-  std::vector<OperationPtr> operations;
-  operations.reserve(reads.size());
+void Reader::plan(Reads reads, Mailbox& port, std::vector<Operation*>& operations) {
   const std::lock_guard lock(mutex_);
-  for (Read& read : reads) route(std::move(read), port, worst, true, operations);
-  return operations;
+  route({std::move(reads), &port, Condition::doubtful}, {}, operations);
+}
+
+void Reader::post(Reads reads, Mailbox& port, Condition worst) {
+  std::vector<Operation*> operations;
+  const std::lock_guard lock(mutex_);
+  route({std::move(reads), &port, worst}, {}, operations);
+  context_.queue.post(port, operations);
 }
 
 void Reader::abandon(Mailbox& port) {
-  std::vector<OperationPtr> refusals;
+  std::vector<Operation*> refusals;
   const std::lock_guard lock(mutex_);
   for (auto& [version, waiters] : waiting_) {
-    for (auto& [read, owner, worst] : waiters) {
-      if (owner == &port) refusals.push_back(refusal(std::move(read), Outcome::late));
+    for (auto& [reads, owner, worst] : waiters) {
+      if (owner != &port) continue;
+      waiting_reads_ -= reads.extents.size();
+      auto batch = std::make_unique<Batch>(*this, port, std::move(reads));
+      for (const ExtentId extent : batch->extents()) batch->refuse(extent, Outcome::late);
+      Batch::hand_over(std::move(batch), refusals);
     }
-    waiting_reads_ -= std::erase_if(waiters, [&](const auto& waiter) { return waiter.port == &port; });
+    std::erase_if(waiters, [&](const Waiter& waiter) { return waiter.port == &port; });
   }
-  context_.queue.post(port, std::move(refusals));
+  context_.queue.post(port, refusals);
 }
 
-void Reader::hurry(VersionId version, ExtentId extent) { context_.queue.hurry(tag_of(version, extent)); }
+void Reader::hurry(VersionId version, std::span<const ExtentId> extents) {
+  std::vector<std::uint64_t> tags(extents.size());
+  std::ranges::transform(extents, tags.begin(), std::bind_front(tag_of, version));
+  std::ranges::sort(tags);
+  context_.queue.hurry(tags);
+}
 
 // An outdated index is still right about the extents that it has, so only a miss waits for a load.
-void Reader::route(Read read, Mailbox& port, Condition worst, bool may_load,
-                   std::vector<OperationPtr>& operations) {
-  const VersionId version = read.version;
-  const auto& index = cache_.window(version, read.extent);
-  if (const Index::Entry* entry = index ? index->find(read.extent, worst) : nullptr) {
-    operations.push_back(fetch(std::move(read), port, *index, *entry));
-    return;
+void Reader::route(Waiter asked, std::span<const Index* const> just_loaded, std::vector<Operation*>& operations) {
+  const VersionId version = asked.reads.version;
+  auto batch = std::make_unique<Batch>(*this, *asked.port, std::move(asked.reads));
+  std::vector<ExtentId> unindexed;
+  for (const ExtentId extent : batch->extents()) {
+    const auto& index = cache_.window(version, extent);
+    if (const Index::Entry* entry = index ? index->find(extent, asked.worst) : nullptr) {
+      batch->fetch(index, *entry);
+      continue;
+    }
+    const std::uint64_t revision = context_.inventory.revision(version);
+    if (revision == 0 || (index && index->freshness.current(revision)) ||
+        std::ranges::count(just_loaded, index.get()) > 0 || stopped_) {
+      batch->refuse(extent, Outcome::missing);
+    } else if (waiting_reads_ >= kMaxWaitingReads || asked.port->closed()) {
+      batch->refuse(extent, Outcome::late);
+    } else {
+      unindexed.push_back(extent);
+      ++waiting_reads_;
+    }
   }
-  const std::uint64_t revision = context_.inventory.revision(version);
-  if (revision == 0 || (index && index->freshness.current(revision)) || !may_load || stopped_) {
-    operations.push_back(refusal(std::move(read), Outcome::missing));
-  } else if (waiting_reads_ >= kMaxWaitingReads || port.closed()) {
-    operations.push_back(refusal(std::move(read), Outcome::late));
-  } else {
+  if (!unindexed.empty()) {
     const auto [waiters, first] = waiting_.try_emplace(version);
-    waiters->second.push_back({std::move(read), &port, worst});
-    ++waiting_reads_;
+    waiters->second.push_back({batch->with_extents(std::move(unindexed)), asked.port, asked.worst});
     if (first) loaders_.submit([this, version] { load_for_waiters(version); });
   }
-}
-
-OperationPtr Reader::fetch(Read read, Mailbox& port, const Index& index, const Index::Entry& entry) {
-  auto operation = std::make_unique<Operation>(index.read_of(entry));
-  operation->priority = read.priority;
-  operation->may_be_late =
-      read.priority == Priority::prefetch || (read.priority == Priority::slice && read.may_be_late);
-  operation->refusable = true;
-  operation->client = read.client;
-  operation->tag = tag_of(read.version, read.extent);
-  operation->done = [this, &port, read = std::move(read), entry,
-                     segment = index.sources[entry.source].segment](Operation& finished) mutable {
-    if (finished.late) {
-      read.done(Outcome::late, {});
-    } else if (const auto blob = take_blob(context_, disks_[segment->disk], segment, entry, finished)) {
-      read.done(Outcome::ok, *blob);
-    } else {
-      std::vector<Read> again;  // There may be another copy.
-      again.push_back(std::move(read));
-      context_.queue.post(port, plan(std::move(again), port, Condition::sound));
-    }
-  };
-  return operation;
+  Batch::hand_over(std::move(batch), operations);
 }
 
 // Those of slices come first, and then those that were asked for first.
@@ -101,9 +166,10 @@ std::vector<ExtentRange> Reader::awaited_windows(VersionId version, const PagedI
   const std::lock_guard lock(mutex_);
   for (const bool of_slices : {true, false}) {
     for (const Waiter& waiter : waiting_.at(version)) {
-      if (windows.size() == kWindowsAtOnce) break;
-      if ((waiter.read.priority == Priority::slice) == of_slices)
-        windows.insert(pages.window_of(waiter.read.extent));
+      if ((waiter.reads.priority == Priority::slice) != of_slices) continue;
+      for (const ExtentId extent : waiter.reads.extents) {
+        if (windows.size() < kWindowsAtOnce) windows.insert(pages.window_of(extent));
+      }
     }
   }
   return {windows.begin(), windows.end()};
@@ -112,22 +178,21 @@ std::vector<ExtentRange> Reader::awaited_windows(VersionId version, const PagedI
 // Reads whose windows were not among those loaded wait for another load.
 void Reader::load_for_waiters(VersionId version) {
   const Loaded loaded = load(version, std::bind_front(&Reader::awaited_windows, this, version));
-  std::set<const Index*> incomplete;  // Another load at once would do no better.
+  std::vector<const Index*> incomplete;  // Another load at once would do no better.
   for (const auto& [first, index] : loaded.indexes) {
-    if (index->freshness.retry_at) incomplete.insert(index.get());
+    if (index->freshness.retry_at) incomplete.push_back(index.get());
   }
   IndexCache::Garbage garbage;
-  std::map<Mailbox*, std::vector<OperationPtr>> operations;
+  std::map<Mailbox*, std::vector<Operation*>> operations;
   const std::lock_guard lock(mutex_);  // Held while posting, so that no port can be abandoned meanwhile.
   keep(version, loaded, garbage);
   auto waiters = std::move(waiting_.extract(version).mapped());
-  waiting_reads_ -= waiters.size();
-  for (auto& [read, port, worst] : waiters) {
-    const bool may_load =
-        incomplete.empty() || !incomplete.contains(cache_.window(version, read.extent).get());
-    route(std::move(read), *port, worst, may_load, operations[port]);
+  for (const Waiter& waiter : waiters) waiting_reads_ -= waiter.reads.extents.size();
+  for (Waiter& waiter : waiters) {
+    std::vector<Operation*>& of_port = operations[waiter.port];
+    route(std::move(waiter), incomplete, of_port);
   }
-  for (auto& [port, batch] : operations) context_.queue.post(*port, std::move(batch));
+  for (const auto& [port, batch] : operations) context_.queue.post(*port, batch);
   cache_.shrink(garbage);
 }
 

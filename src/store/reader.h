@@ -13,13 +13,14 @@ class Reader {
  public:
   Reader(Context& context, Disks& disks, std::size_t max_bytes);
 
-  // Never blocks. The operations that serve the reads, for the caller to submit. Those that need an index
-  // loaded are kept, and posted to the port later.
-  std::vector<OperationPtr> plan(std::vector<Read> reads, Mailbox& port,
-                                 Condition worst = Condition::doubtful);
+  // Never blocks. Appends the operations that serve the reads, for the caller to submit. Reads that need an
+  // index loaded are kept, and posted to the port later.
+  void plan(Reads reads, Mailbox& port, std::vector<Operation*>& operations);
+  // The same from a thread that is not the port's. It posts the operations.
+  void post(Reads reads, Mailbox& port, Condition worst = Condition::doubtful);
   // For a port that is closed: its kept reads are posted to it now, as late.
   void abandon(Mailbox& port);
-  void hurry(VersionId version, ExtentId extent);
+  void hurry(VersionId version, std::span<const ExtentId> extents);
 
   // These two block, and cover every segment that was sealed before the call. They leave the windows that
   // reads have cached alone.
@@ -37,8 +38,9 @@ class Reader {
   void stop();
 
  private:
+  class Batch;
   struct Waiter {
-    Read read;
+    Reads reads;
     Mailbox* port;
     Condition worst;
   };
@@ -51,8 +53,8 @@ class Reader {
 
   // These need the mutex.
   void keep(VersionId version, const Loaded& loaded, IndexCache::Garbage& garbage);
-  void route(Read read, Mailbox& port, Condition worst, bool may_load, std::vector<OperationPtr>& operations);
-  OperationPtr fetch(Read read, Mailbox& port, const Index& index, const Index::Entry& entry);
+  // It starts no load for an index that is among `just_loaded`.
+  void route(Waiter asked, std::span<const Index* const> just_loaded, std::vector<Operation*>& operations);
 
   // These block.
   Loaded open(VersionId version);

@@ -15,8 +15,19 @@ constexpr double kStaysSlowMs = 200;
 constexpr Duration kSampleEvery = 100ms;
 constexpr Duration kSlicesLinger = 200ms;  // After a slice's read, more are likely.
 
-// An operation costs a fixed part and a part for its bytes. Sums of these are exact in a double.
-double work_of(const Job& job) { return 0.25 + 0.75 * job.bytes / (32.0 * kKiB); }
+// How far a run may reach.
+struct Reach {
+  std::uint64_t bytes;
+  std::uint64_t gap_bytes;  // That no job wants, between two that do.
+  std::size_t jobs;         // Of the client's next ones, that are looked at.
+};
+// On any disk, touching reads are joined up to the size of a write, which a slice may have to wait for anyway.
+constexpr Reach kNarrow{128 * kKiB, 0, 4};
+// A hard disk passes over the longest gap in a third of a seek, and reads the longest run in under one.
+constexpr Reach kWide{kMiB, 512 * kKiB, 256};
+constexpr double kSeekMs = 2;  // No flash takes this long for each read, unless it is sick or rationed.
+constexpr double kDearRatio = 3;
+constexpr Duration kNarrowFor = 1min;
 
 // One long sample may be a hiccup of this process, so it moves an estimate by a bounded step.
 void blend(double& estimate, double sample, double weight) {
@@ -27,41 +38,6 @@ void blend(double& estimate, double sample, double weight) {
 std::size_t lane_of(Priority priority) { return static_cast<std::size_t>(priority); }
 
 }  // namespace
-
-void Scheduler::Lane::push(Job& job) {
-  Client& client = clients_[job.client];
-  job.turn = {std::max(round_, client.next_round), ++arrivals_};
-  if (client.jobs == 0) ++job.turn.first;  // Or a client with one job at a time would never yield.
-  client = {job.turn.first + 1, client.jobs + 1};
-  jobs_.emplace_hint(jobs_.end(), job.turn, &job);
-  movable_ += job.may_be_late ? 1 : 0;
-  work_ += work_of(job);
-}
-
-bool Scheduler::Lane::erase(Job& job) {
-  if (jobs_.erase(job.turn) == 0) return false;
-  const auto client = clients_.find(job.client);
-  if (client->second.next_round == job.turn.first + 1) --client->second.next_round;
-  if (--client->second.jobs == 0) clients_.erase(client);
-  movable_ -= job.may_be_late ? 1 : 0;
-  work_ -= work_of(job);
-  return true;
-}
-
-Job& Scheduler::Lane::pop_front() {
-  Job& job = *jobs_.begin()->second;
-  round_ = job.turn.first;
-  erase(job);
-  return job;
-}
-
-Job& Scheduler::Lane::pop_last_movable() {
-  auto last = jobs_.rbegin();
-  while (!last->second->may_be_late) ++last;
-  Job& job = *last->second;
-  erase(job);
-  return job;
-}
 
 // Until the last job of this priority is done. A disk that has been silent for long is taken to stay so.
 double Scheduler::Disk::wait_ms(Priority priority, Time now) const {
@@ -77,12 +53,17 @@ double Scheduler::Disk::depth() const {
   return std::min(64.0, (1.25 * latency_ms + to_ms(kTick)) / service_ms + (slow ? 0 : 0.75));
 }
 
-Scheduler::Lane* Scheduler::Disk::next_lane(Time now) {
+bool Scheduler::Disk::seeks(Time now) const { return service_ms > kSeekMs && !lagging && now >= narrow_until; }
+
+Lane* Scheduler::Disk::next_lane(Time now) {
   auto& [slices, prefetches, bulk] = lanes;
   const bool unviewed = now - last_slice > kSlicesLinger;
   // One write is more work than a new disk's depth, and only writes that overlap show whether they can.
-  if (running_work >= depth())
-    return unviewed && running < kLeastBulkDepth && slices.empty() && !bulk.empty() ? &bulk : nullptr;
+  // Reads for a disk that seeks do better to wait, and be joined.
+  if (running_work >= depth()) {
+    const bool overlaps = unviewed && running < kLeastBulkDepth && slices.empty() && !bulk.empty();
+    return overlaps && (bulk.front().kin.first == nullptr || !seeks(now)) ? &bulk : nullptr;
+  }
   const bool bulk_ready = !bulk.empty() && (running_bulk == 0 || unviewed);
   if (bulk_ready && bulk_credit > 0) return &bulk;
   if (!slices.empty()) return &slices;
@@ -90,14 +71,14 @@ Scheduler::Lane* Scheduler::Disk::next_lane(Time now) {
   return bulk_ready ? &bulk : nullptr;
 }
 
-void Scheduler::Disk::start(Job& job, Time now) {
-  const double work = work_of(job);
-  job.started = now;
-  job.work_ahead = running_work;
+void Scheduler::Disk::start(Run& run, Time now) {
+  const double work = run.work = run.wide ? 1 + (static_cast<double>(run.bytes) / kMiB) : work_of(run.bytes);
+  run.started = now;
+  run.work_ahead = running_work;
   if (running++ == 0) progress = now;
   running_work += work;
-  if (job.priority == Priority::slice) last_slice = now;
-  if (job.priority == Priority::bulk) {
+  if (run.priority == Priority::slice) last_slice = now;
+  if (run.priority == Priority::bulk) {
     ++running_bulk;
     bulk_credit = std::max(bulk_credit, 0.0) - work;
   } else if (!lanes[2].empty()) {
@@ -112,32 +93,42 @@ bool Scheduler::add(Job& job) {
   return true;
 }
 
-void Scheduler::hurry(Job& job) {
-  auto& lanes = disks_.at(job.disk).lanes;
-  if (job.priority == Priority::slice || !lanes.at(lane_of(job.priority)).erase(job)) return;
-  job.priority = Priority::slice;
-  lanes[0].push(job);
+void Scheduler::hurry(std::span<const std::uint64_t> tags) {
+  for (Disk& disk : disks_) {
+    for (Lane& lane : std::span(disk.lanes).subspan(1)) {
+      lane.for_each([&](Job& job) {
+        if (job.tag == 0 || !std::ranges::binary_search(tags, job.tag)) return;
+        lane.erase(job);
+        job.priority = Priority::slice;
+        disk.lanes[0].push(job);
+      });
+    }
+  }
 }
 
-void Scheduler::finished(const Job& job, Time when) {
-  Disk& disk = disks_.at(job.disk);
+void Scheduler::finished(const Run& run, Time when) {
+  Disk& disk = disks_.at(run.disk);
   when = std::max(when, disk.progress);
   const double busy_ms = to_ms(when - disk.progress);
-  const double took_ms = to_ms(when - job.started);
-  const bool kept_up =
-      took_ms / (job.work_ahead + work_of(job)) <= std::max(kSlowMs, kLagRatio * disk.usual_ms);
+  const double took_ms = to_ms(when - run.started);
+  const double each_ms = took_ms / (run.work_ahead + run.work);
+  const bool kept_up = each_ms <= std::max(kSlowMs, kLagRatio * disk.usual_ms);
   disk.behind_ms = kept_up ? 0 : disk.behind_ms + busy_ms;
   disk.busy_s += busy_ms / 1000;
   disk.progress = when;
-  disk.running_work -= work_of(job);
+  disk.running_work -= run.work;
   --disk.running;
-  if (job.priority == Priority::bulk) --disk.running_bulk;
-  disk.learn(job, took_ms);
+  if (run.priority == Priority::bulk) --disk.running_bulk;
+  if (run.wide && each_ms > kDearRatio * disk.service_ms) {
+    disk.narrow_until = when + kNarrowFor;
+  } else {
+    disk.learn(run, took_ms);
+  }
 }
 
-void Scheduler::Disk::learn(const Job& job, double took_ms) {
-  const double work = work_of(job);
-  if (job.work_ahead == 0) {
+void Scheduler::Disk::learn(const Run& run, double took_ms) {
+  const double work = run.work;
+  if (run.work_ahead == 0) {
     // A lone job shows how fast the device is, but not how much it could do at once.
     const double parallel = service_ms > 0 ? std::max(1.0, latency_ms / service_ms) : 1;
     blend(latency_ms, took_ms / std::max(work, 1.0), 0.5);
@@ -145,7 +136,7 @@ void Scheduler::Disk::learn(const Job& job, double took_ms) {
   } else {
     // Dividing by the work that shared the device stays right when completions come in bursts. A job that
     // was not held up gives only an upper bound.
-    const double each_ms = took_ms / (job.work_ahead + work);
+    const double each_ms = took_ms / (run.work_ahead + work);
     // A bound far below the estimate is followed faster, so that a distant disk soon gets its full depth.
     const double weight = each_ms < 0.75 * service_ms && took_ms <= 1.25 * latency_ms ? 0.25 : 0.125;
     if (each_ms < service_ms || took_ms > 1.25 * latency_ms) blend(service_ms, each_ms, weight);
@@ -181,14 +172,54 @@ void Scheduler::shed(Disk& disk, Priority priority, Time now, Actions& actions) 
   if (!others_ms) return;
   const double limit_ms = grace_ms + *others_ms * (disk.slow ? 1 : 4);
   while (lane.has_movable() && disk.wait_ms(priority, now) > limit_ms) {
-    Job& job = lane.pop_last_movable();
+    Job& job = lane.last_movable();
+    lane.erase(job);
     if (lane.empty() && disk.running == 0 && now - disk.progress >= kSampleEvery) {
-      disk.start(job, now);
-      actions.sample.push_back(&job);
+      disk.start(actions.sample.emplace_back(run_of(job)), now);
     } else {
       actions.late.push_back(&job);
     }
   }
+}
+
+Run Scheduler::run_of(Job& job) {
+  return {&job, job.disk, job.bytes, job.offset, job.priority, false, ++runs_};
+}
+
+// Takes the next job out of the lane, with those of the same client that lie near it.
+Run Scheduler::join(Lane& lane, bool wide) {
+  const Reach& reach = wide ? kWide : kNarrow;
+  Job& head = lane.take_turn();
+  near_.assign(1, &head);
+  Job* other = head.kin.first != nullptr ? head.next : nullptr;
+  for (std::size_t looked = 0; other != nullptr && looked < reach.jobs; other = other->next, ++looked) {
+    if (other->kin == head.kin) near_.push_back(other);
+  }
+  std::ranges::sort(near_, {}, &Job::offset);
+  std::uint64_t begin = head.offset;
+  std::uint64_t end = begin + head.bytes;
+  const auto take = [&](const Job* job) {
+    const std::uint64_t low = std::min(begin, job->offset);
+    const std::uint64_t high = std::max(end, job->offset + job->bytes);
+    if (high - low > std::min(reach.bytes, end - begin + job->bytes + reach.gap_bytes)) return false;
+    begin = low;
+    end = high;
+    return true;
+  };
+  auto first = std::ranges::find(near_, &head);
+  const auto last = std::find_if_not(first + 1, near_.end(), take);
+  while (first != near_.begin() && take(first[-1])) --first;
+
+  Run run = run_of(head);
+  run.jobs = nullptr;
+  for (Job* job : std::ranges::subrange(first, last) | std::views::reverse) {
+    lane.erase(*job);
+    job->next = std::exchange(run.jobs, job);
+  }
+  run.offset = begin;
+  run.bytes = static_cast<std::uint32_t>(end - begin);
+  run.wide = wide && last - first > 1;
+  return run;
 }
 
 void Scheduler::decide(Time now, Actions& actions) {
@@ -208,17 +239,14 @@ void Scheduler::decide(Time now, Actions& actions) {
   for (Disk& disk : disks_) {
     shed(disk, Priority::slice, now, actions);
     shed(disk, Priority::prefetch, now, actions);
-    while (Lane* lane = disk.next_lane(now)) {
-      Job& job = lane->pop_front();
-      disk.start(job, now);
-      actions.start.push_back(&job);
-    }
+    while (Lane* lane = disk.next_lane(now))
+      disk.start(actions.start.emplace_back(join(*lane, disk.seeks(now))), now);
   }
 }
 
 void Scheduler::abandon(std::size_t disk, std::vector<Job*>& jobs) {
   for (Lane& lane : disks_.at(disk).lanes) {
-    while (!lane.empty()) jobs.push_back(&lane.pop_front());
+    while (!lane.empty()) lane.erase(*jobs.emplace_back(&lane.take_turn()));
   }
 }
 

@@ -4,34 +4,31 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
-#include "store/store.h"
+#include "store/lane.h"
 
 namespace microtome::store {
 
-// What the scheduler needs to know of an operation. It must stay in place until it is late or finished.
-struct Job {
+// What a disk is given as one read or write: a job, or several that lie together.
+struct Run {
+  Job* jobs = nullptr;  // Linked by `next`. The scheduler does not look at them again.
   std::uint32_t disk = 0;
   std::uint32_t bytes = 0;
+  std::uint64_t offset = 0;
   Priority priority = Priority::bulk;
-  bool may_be_late = false;
-  bool refusable = false;  // May be turned away from a full queue. Other jobs' owners bound their number.
-  std::uint64_t client = 0;
-
-  // The scheduler's own.
-  std::pair<std::uint64_t, std::uint64_t> turn{};  // The round, then the order of arrival.
+  bool wide = false;         // It was joined to spare a seek.
+  std::uint64_t number = 0;  // Later runs have higher ones.
   Time started{};
+  double work = 0;
   double work_ahead = 0;  // What the device had when this started.
 };
 
 struct Actions {
-  std::vector<Job*> start;
+  std::vector<Run> start;
   std::vector<Job*> late;
-  std::vector<Job*> sample;  // Answer as late, and also start, so that a disk's recovery is seen.
+  std::vector<Run> sample;  // Answer its job as late, and also start it, so that a disk's recovery is seen.
 };
 
 struct DiskLoad {
@@ -52,9 +49,9 @@ class Scheduler {
 
   // False if the queue is full.
   [[nodiscard]] bool add(Job& job);
-  // Gives a queued job the priority of a slice.
-  void hurry(Job& job);
-  void finished(const Job& job, Time when);
+  // Gives the queued jobs with these tags, which are in rising order, the priority of a slice.
+  void hurry(std::span<const std::uint64_t> tags);
+  void finished(const Run& run, Time when);
   // Call after each batch of the above, and every few milliseconds while `watching`.
   void decide(Time now, Actions& actions);
   // Empties the disk's queues into `jobs`.
@@ -65,32 +62,6 @@ class Scheduler {
   [[nodiscard]] DiskLoad load(std::size_t disk) const;
 
  private:
-  // One priority's jobs on one disk. Each client gets one job a round.
-  class Lane {
-   public:
-    void push(Job& job);
-    bool erase(Job& job);
-    Job& pop_front();
-    Job& pop_last_movable();
-    [[nodiscard]] std::size_t size() const { return jobs_.size(); }
-    [[nodiscard]] bool empty() const { return jobs_.empty(); }
-    [[nodiscard]] bool has_movable() const { return movable_ > 0; }
-    [[nodiscard]] double work() const { return work_; }
-
-   private:
-    struct Client {
-      std::uint64_t next_round = 0;
-      std::size_t jobs = 0;
-    };
-    std::map<std::pair<std::uint64_t, std::uint64_t>, Job*> jobs_;
-    std::unordered_map<std::uint64_t, Client> clients_;
-    std::uint64_t round_ = 0;
-    std::uint64_t arrivals_ = 0;
-    std::size_t movable_ = 0;
-    double work_ = 0;
-  };
-
-  // Work is counted in reads of 32 KiB.
   struct Disk {
     std::array<Lane, 3> lanes;
     std::uint32_t running = 0;
@@ -106,22 +77,28 @@ class Scheduler {
     double busy_s = 0;
     Time progress{};  // The last completion, or the start that ended an idle spell.
     Time last_slice{};
+    Time narrow_until{};   // A wide run has shown that its bytes, and not its seeks, take the time.
     bool lagging = false;  // Slower than the others, though perhaps not enough to be called slow.
     bool slow = false;
 
     [[nodiscard]] double wait_ms(Priority priority, Time now) const;
     [[nodiscard]] double depth() const;
+    [[nodiscard]] bool seeks(Time now) const;
     Lane* next_lane(Time now);
-    void start(Job& job, Time now);
-    void learn(const Job& job, double took_ms);
+    void start(Run& run, Time now);
+    void learn(const Run& run, double took_ms);
   };
 
   template <class Measure>
   std::optional<double> median_of_others(const Disk& disk, Measure measure);
   void shed(Disk& disk, Priority priority, Time now, Actions& actions);
+  Run run_of(Job& job);
+  Run join(Lane& lane, bool wide);
 
   std::vector<Disk> disks_;
+  std::uint64_t runs_ = 0;
   std::vector<double> scratch_;
+  std::vector<Job*> near_;
 };
 
 }  // namespace microtome::store

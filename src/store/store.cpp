@@ -98,10 +98,12 @@ class LoopPort final : public ReadPort {
   }
 
   [[nodiscard]] int descriptor() const override { return descriptor_; }
-  void read(std::vector<Read> reads) override {
-    port_.submit(reader_.plan(std::move(reads), port_.mailbox()));
+  void add(Reads reads) override { reader_.plan(std::move(reads), port_.mailbox(), port_.unsubmitted()); }
+  void submit() override { port_.submit(); }
+  void hurry(VersionId version, std::span<const ExtentId> extents) override {
+    port_.submit();
+    reader_.hurry(version, extents);
   }
-  void hurry(VersionId version, ExtentId extent) override { reader_.hurry(version, extent); }
   void complete() override { port_.complete(); }
 
  private:
@@ -162,6 +164,7 @@ class DiskStore final : public Store {
   }
   ~DiskStore() override {
     scrubber_.reset();
+    listers_.stop();
     reader_.stop();
     context_.io.stop();
     context_.file_calls.stop();
@@ -170,10 +173,8 @@ class DiskStore final : public Store {
   Result<std::unique_ptr<ReadPort>> open_port() override {
     return std::make_unique<LoopPort>(context_, reader_, MT_TRY(Alarm::make_timer()));
   }
-  void read(std::vector<Read> reads) override {
-    context_.queue.post(context_.io.mailbox(), reader_.plan(std::move(reads), context_.io.mailbox()));
-  }
-  void hurry(VersionId version, ExtentId extent) override { reader_.hurry(version, extent); }
+  void read(Reads reads) override { reader_.post(std::move(reads), context_.io.mailbox()); }
+  void hurry(VersionId version, std::span<const ExtentId> extents) override { reader_.hurry(version, extents); }
 
   Result<std::unique_ptr<Writer>> write(VersionId version, std::size_t nodes) override {
     refresh(Disk::Look::glance);
@@ -372,7 +373,9 @@ class DiskStore final : public Store {
     });
     for (Disk& disk : disks_) {
       if (!unchanged || !(*unchanged)[disk.number()]) disk.refresh(look);
-      if (look == Disk::Look::thorough) covered_.uncover(disk);
+      if (look == Disk::Look::glance) continue;
+      covered_.uncover(disk);
+      if (disk.take_listing_turn()) listers_.submit([&disk] { disk.relist(); });
     }
     const std::uint64_t stamp = context_.inventory.loss_stamp();
     if (seen_loss_stamp_.exchange(stamp) != stamp) reader_.drop_retired();
@@ -391,10 +394,8 @@ class DiskStore final : public Store {
 
   // A copy that no client asks for would otherwise count as lost until the next scrub.
   void retry_failed_reads() {
-    std::vector<Read> reads;
     for (const auto& [version, extent] : context_.inventory.take_retries(kRetriesAtOnce))
-      reads.push_back({version, extent, Priority::bulk, false, 0, [](Outcome, ByteView) {}});
-    read(std::move(reads));
+      read({version, {extent}, Priority::bulk, false, 0, [](std::span<const Found>) {}});
   }
 
   std::vector<std::future<void>> retiring_;
@@ -406,6 +407,7 @@ class DiskStore final : public Store {
   std::optional<Neighbours> neighbours_;  // Kept if one of them could not be read at the start.
   std::optional<Scrubber> scrubber_;
   CoveredFolders covered_{context_};
+  Pool listers_{1};
   VersionLocks changes_;
   std::mutex listener_mutex_;
   std::function<void(VersionId)> on_removed_;

@@ -47,6 +47,7 @@ struct StoreOptions {
   Duration retry_failed_after = 1s;  // Grows each time that a disk fails again.
   Duration hung_after = 10s;         // A disk that keeps a call this long has failed, until it answers.
   Duration label_interval = 30s;     // Between reads of a disk's label, which show that an idle one has died.
+  Duration listing_interval = 30s;   // Between listings of a folder that looks unchanged. Segments add to it.
   std::size_t index_cache_bytes = 128 * kMiB;
   IoMethod io_method = IoMethod::io_uring;  // If the kernel refuses it, the next is tried.
   std::shared_ptr<FileSystem> files;        // The real one if null.
@@ -70,15 +71,23 @@ enum class Outcome : std::uint8_t {
   late,     // Not read, because its disk is far behind the node's others or the queue is full.
 };
 
-struct Read {
-  VersionId version = 0;
+struct Found {
   ExtentId extent = 0;
+  Outcome outcome = Outcome::ok;
+  ByteView blob;  // At least 64 readable bytes follow it.
+};
+
+// Extents of one version that one caller wants on the same terms. The more there are, the less each costs, and
+// those that lie together on a disk may be read together.
+struct Reads {
+  VersionId version = 0;
+  std::vector<ExtentId> extents;
   Priority priority = Priority::slice;
   bool may_be_late = false;  // The reader has another replica to try. A prefetch always may.
   std::uint64_t client = 0;  // A disk takes turns among clients.
-  // Runs exactly once, on its port's thread or else on a store thread, and must not block. The blob is valid
-  // during the call, and at least 64 readable bytes follow it.
-  std::move_only_function<void(Outcome, ByteView blob)> done;
+  // Gets each extent exactly once, a few at a time, on its port's thread or else on a store thread. It must not
+  // block, and may be copied. The blobs are valid during the call.
+  std::function<void(std::span<const Found>)> done;
 };
 
 // Reads for one event loop, whose thread starts them and runs their callbacks. Unless threads do the I/O, and
@@ -90,11 +99,17 @@ class ReadPort {
   virtual ~ReadPort() = default;
   // Readable when `complete` should be called, including for the port's timers. Never read from it.
   [[nodiscard]] virtual int descriptor() const = 0;
-  // Never calls `done` itself. A batch costs two system calls, whatever its size.
-  virtual void read(std::vector<Read> reads) = 0;
+  // The reads wait here until `submit`, `hurry` or `complete`. Neither of these two calls `done`.
+  virtual void add(Reads reads) = 0;
+  // Starts all that was added with two system calls, as far as the disks have room.
+  virtual void submit() = 0;
+  void read(Reads reads) {
+    add(std::move(reads));
+    submit();
+  }
   // As in Store.
-  virtual void hurry(VersionId version, ExtentId extent) = 0;
-  // Runs up to 64 callbacks, which may call `read`. The disks get no more of this port's queued reads until
+  virtual void hurry(VersionId version, std::span<const ExtentId> extents) = 0;
+  // Answers about 64 extents at most. A `done` may call `read`. The disks get no more of this port's queued reads until
   // it is called, so the loop should come round about every millisecond.
   virtual void complete() = 0;
 };
@@ -176,9 +191,9 @@ class Store {
 
   virtual Result<std::unique_ptr<ReadPort>> open_port() = 0;
   // For a caller without an event loop. Never blocks, and never calls `done` itself.
-  virtual void read(std::vector<Read> reads) = 0;
-  // Gives a queued prefetch of the extent, if there is one, the priority of a slice.
-  virtual void hurry(VersionId version, ExtentId extent) = 0;
+  virtual void read(Reads reads) = 0;
+  // Gives the queued reads of these extents the priority of a slice.
+  virtual void hurry(VersionId version, std::span<const ExtentId> extents) = 0;
 
   // The methods below may block on the disks.
 

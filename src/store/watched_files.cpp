@@ -130,6 +130,10 @@ Result<std::uint64_t> WatchedFiles::change_stamp(const Path& path) {
   return watch(path, [this, path] { return files_.change_stamp(path); });
 }
 
+Result<std::uint64_t> WatchedFiles::coarse_stamp(const Path& path) {
+  return watch(path, [this, path] { return files_.coarse_stamp(path); });
+}
+
 Result<Space> WatchedFiles::space(const Path& folder) {
   return watch(folder, [this, folder] { return files_.space(folder); });
 }

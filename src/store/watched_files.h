@@ -57,6 +57,7 @@ class WatchedFiles final : public FileSystem {
   Result<> sync_folder(const Path& folder) override;
   Result<std::vector<std::string>> list(const Path& folder) override;
   Result<std::uint64_t> change_stamp(const Path& path) override;
+  Result<std::uint64_t> coarse_stamp(const Path& path) override;
   Result<Space> space(const Path& folder) override;
 
  private:

@@ -104,13 +104,13 @@ class Stream {
 
   Result<> flush() {
     MT_TRY(wait_until_below(kChunksInFlight));
-    auto write = std::make_unique<Operation>(
-        Operation{.file = draft_->file(), .offset = written_, .is_write = true, .buffer = std::move(chunk_)});
-    write->disk = disk_.number();
-    write->bytes = block_ceil(filled_);
-    write->client = name_.version;
-    std::ranges::fill(write->data().subspan(filled_), std::byte{});
-    write->done = [this](Operation& finished) {
+    Operation write{.file = draft_->file(), .is_write = true, .buffer = std::move(chunk_)};
+    write.disk = disk_.number();
+    write.offset = written_;
+    write.bytes = block_ceil(filled_);
+    write.client = name_.version;
+    std::ranges::fill(write.data().subspan(filled_), std::byte{});
+    const auto done = [this](const Operation& finished) {
       disk_.observe(finished);
       const std::lock_guard lock(mutex_);
       if (!finished.complete()) error_number_ = finished.error_number();
@@ -122,7 +122,7 @@ class Stream {
       const std::lock_guard lock(mutex_);
       ++in_flight_;
     }
-    context_.io.submit(std::move(write));
+    context_.io.submit(std::move(write), done);
     if (written_ % kCheckSpaceEvery == 0) disk_.check_space();
     return {};
   }

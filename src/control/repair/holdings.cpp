@@ -20,23 +20,20 @@ void drop_from(Holding& holding, ExtentId end) {
 // Those of the extents that the disks give back with the right checksum.
 std::vector<ExtentId> read_back(store::Store& store, VersionId version,
                                 const std::vector<ExtentId>& extents) {
-  std::vector<store::Read> reads;
-  std::vector<std::future<bool>> results;
-  for (const ExtentId extent : extents) {
-    std::promise<bool> sound;
-    results.push_back(sound.get_future());
-    reads.push_back({.version = version,
-                     .extent = extent,
-                     .priority = store::Priority::bulk,
-                     .done = [sound = std::move(sound)](store::Outcome outcome, ByteView) mutable {
-                       sound.set_value(outcome == store::Outcome::ok);
-                     }});
-  }
-  store.read(std::move(reads));
+  if (extents.empty()) return {};
   std::vector<ExtentId> sound;
-  for (std::size_t i = 0; i < extents.size(); ++i) {
-    if (results[i].get()) sound.push_back(extents[i]);
-  }
+  std::size_t left = extents.size();
+  const auto finished = std::make_shared<std::promise<void>>();
+  const auto done = [&, finished](std::span<const store::Found> found) {
+    for (const store::Found& each : found) {
+      if (each.outcome == store::Outcome::ok) sound.push_back(each.extent);
+    }
+    left -= found.size();
+    if (left == 0) finished->set_value();
+  };
+  store.read({.version = version, .extents = extents, .priority = store::Priority::bulk, .done = done});
+  finished->get_future().wait();
+  std::ranges::sort(sound);
   return sound;
 }
 
