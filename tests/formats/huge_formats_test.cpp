@@ -88,7 +88,7 @@ TEST_F(ChunkedTest, PrecomputedChunksMayBeGzippedUnderEitherName) {
 }
 
 TEST_F(ChunkedTest, DamagedMissingAndUnknownPrecomputedChunksAreRefused) {
-  EXPECT_TRUE(refused(precomputed({{"encoding", "compressed_segmentation"}}), {"compressed_segmentation"}));
+  EXPECT_TRUE(refused(precomputed({{"encoding", "compresso"}}), {"compresso", "not read"}));
   EXPECT_TRUE(refused(precomputed({{"key", "../k"}}), {"outside"}));
   EXPECT_TRUE(refused(precomputed({{"voxel_offset", {0, 0, 0}}}), {"2 of 2 chunks are absent"}));
   const Path chunk = put(precomputed() / "k/-1-2_0-2_5-6", "12345");

@@ -22,6 +22,7 @@ import SimpleITK
 import tensorstore
 import tifffile
 import zarr
+import zarr.codecs.numcodecs
 from PIL import Image
 from pydicom import uid
 from pydicom.encaps import encapsulate
@@ -190,9 +191,11 @@ def write_zarr():
 
 def store(driver, path, voxels, **spec):
     """TensorStore's first axis is x."""
-    tensorstore.open(
+    stored = tensorstore.open(
         {"driver": driver, "kvstore": {"driver": "file", "path": path}, **spec}, create=True
-    ).result().write(voxels.T).result()
+    ).result()
+    stored.write(voxels.T).result()
+    return stored
 
 
 def write_n5():
@@ -260,6 +263,57 @@ def write_precomputed():
                 scale_metadata=scale | {"encoding": "raw", "sharding": sharding},
             )
             expect(path, voxels[-1], f"--channel={channels - 1}", spacing_mm=[4e-3, 5e-3, 6e-3])
+
+
+def write_precomputed_encodings():
+    """JPEG is lossy, so what TensorStore reads back is expected."""
+    shards = {"@type": "neuroglancer_uint64_sharded_v1", "hash": "identity", "data_encoding": "gzip"}
+    shards |= {"preshift_bits": 0, "minishard_bits": 1, "shard_bits": 1}
+    blocks = "compressed_segmentation_block_size"
+    kinds = [
+        ("compressed_segmentation", "u4", 1, 32, {blocks: (8, 8, 8)}),
+        ("compressed_segmentation", "u8", 2, 1, {blocks: (5, 3, 2)}),
+        ("compressed_segmentation", "u8", 1, 2, {blocks: (64, 64, 64)}),
+        ("compressed_segmentation", "u8", 1, 4, {blocks: (1, 1, 1)}),
+        ("compressed_segmentation", "u4", 1, 4, {blocks: (8, 8, 2)}),
+        ("jpeg", "u1", 1, 8, {"jpeg_quality": 100}),
+        ("jpeg", "u1", 3, 8, {}),
+        ("png", "u2", 1, None, {}),
+        *(("png", "u1", channels, None, {}) for channels in (1, 2, 3, 4)),
+    ]
+    for number, (encoding, dtype, channels, bits, more) in enumerate(kinds):
+        for sharding in None, shards:
+            voxels, path = noise(dtype, (channels, *SHAPE), bits), f"{encoding}-{number}-{bool(sharding)}"
+            scale = {"size": SHAPE[::-1], "chunk_size": (20, 24, 4), "resolution": (1, 1, 1)}
+            kind = "segmentation" if bits == 32 else "image"
+            stored = store(
+                "neuroglancer_precomputed",
+                path,
+                voxels,
+                multiscale_metadata={"type": kind, "data_type": voxels.dtype.name, "num_channels": channels},
+                scale_metadata=scale | more | {"encoding": encoding, "sharding": sharding},
+            )
+            expect(path, stored.read().result().T[-1], f"--channel={channels - 1}")
+
+
+def write_zarr_filters():
+    delta, shuffle, wrapped = numcodecs.Delta, numcodecs.Shuffle, zarr.codecs.numcodecs
+    big = zarr.codecs.BytesCodec(endian="big")
+    layouts = [
+        (2, "<u2", {"filters": [shuffle(2)], "compressors": numcodecs.Zlib()}),
+        (2, "<f4", {"filters": [delta("<f4"), shuffle()], "compressors": numcodecs.BZ2()}),
+        (2, ">i2", {"filters": [delta(">i2")], "compressors": None, "order": "F"}),
+        (2, "<u2", {"filters": [delta("<u2", "<i8")]}),
+        (2, "<i4", {"filters": [delta("<i4", ">i2")]}),
+        (3, "u2", {"compressors": [wrapped.Shuffle(elementsize=2), wrapped.Zlib()]}),
+        (3, "i2", {"filters": [wrapped.Delta(dtype="int16")], "compressors": wrapped.BZ2()}),
+        (3, "u2", {"filters": [wrapped.Delta(dtype="<u2")], "serializer": big, "shards": (4, 32, 32)}),
+    ]
+    for number, (version, dtype, layout) in enumerate(layouts):
+        path, voxels = f"filtered-{number}.zarr", noise(dtype, bits=12)
+        zarr.create_array(path, data=voxels, chunks=(4, 16, 16), zarr_format=version, **layout)
+        # A delta rounds floats. zarr-python misreads the big-endian differences that it wrote.
+        expect(path, zarr.open_array(path)[...] if dtype == "<f4" else voxels)
 
 
 def write_wide_stacks():
@@ -571,6 +625,8 @@ if __name__ == "__main__":
             write_zarr,
             write_n5,
             write_precomputed,
+            write_precomputed_encodings,
+            write_zarr_filters,
             write_wide_stacks,
             write_dicom,
             write_luts,

@@ -13,6 +13,7 @@ microtome_fuzzer(segment store/format.cpp mt_base)
 target_sources(segment_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/store/page_table.cpp)
 microtome_fuzzer(piece geometry/patch.cpp mt_geometry)
 target_sources(piece_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/geometry/cells.cpp)
+microtome_fuzzer(segmentation formats/precomputed/segmentation.cpp mt_base)
 microtome_fuzzer(wire wire/frames.cpp mt_ops)
 
 # The readers are too many to compile twice, so a sanitized build gives their library the coverage.

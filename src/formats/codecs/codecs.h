@@ -46,6 +46,8 @@ struct Precision {
 using Decoder = Result<Precision>(ByteView in, const Raster& raster, std::span<std::byte> out);
 
 Decoder decode_rle, decode_jpeg, decode_jpeg_ls, decode_jpeg_2000;
+// Only the usual lossy JPEG of 8 bits, as grey or RGB. It gives the very values that browsers give.
+Decoder decode_plain_jpeg;
 
 // From the start of a stream: what it decodes to, and whether the samples are signed.
 Result<std::pair<Raster, bool>> describe_jpeg(ByteView in);

@@ -1,4 +1,4 @@
-// Decodes JPEG, lossless or not, with whichever build of GDCM's JPEG library was included before this.
+// Decodes JPEG with whichever library was included before this: libjpeg-turbo, or one of GDCM's builds.
 #pragma once
 
 #include <array>
@@ -9,11 +9,13 @@
 
 namespace microtome::formats {
 
-// The parameter is the build's sample size, which keeps the three builds' code apart.
-template <int Bits>
+inline constexpr int kTurbo = 0;
+
+// The parameter keeps the libraries' code apart. For GDCM's builds it is the sample size.
+template <int Library>
 class JpegDecoder {
  public:
-  explicit JpegDecoder(ByteView in) {
+  explicit JpegDecoder(ByteView in) : lossless_(is_lossless_jpeg(in)) {
     info_.client_data = this;
     info_.err = jpeg_std_error(&errors_);
     errors_.error_exit = give_up;
@@ -54,14 +56,19 @@ class JpegDecoder {
       jpeg_read_header(&info_, TRUE);
     }));
     MT_TRY(raster.expect(info_.image_width, info_.image_height, info_.num_components, info_.data_precision));
-    const std::optional<bool> ybr = stated_ybr();
-    info_.jpeg_color_space = info_.out_color_space = JCS_UNKNOWN;  // The caller converts colours.
+    const std::optional<bool> ybr = Library == kTurbo ? false : stated_ybr();
+    // The callers of GDCM's builds convert colours themselves.
+    if (Library != kTurbo) info_.jpeg_color_space = info_.out_color_space = JCS_UNKNOWN;
     std::vector<JSAMPLE> row(std::size_t{raster.columns} * raster.samples);
     MT_TRY(guarded([&] {
       jpeg_start_decompress(&info_);
       JSAMPROW rows = row.data();
       for (std::size_t y = 0; y < raster.rows; ++y) {
         jpeg_read_scanlines(&info_, &rows, 1);
+        if (sizeof(JSAMPLE) == raster.sample_bytes) {
+          std::memcpy(&out[y * row.size() * sizeof(JSAMPLE)], rows, row.size() * sizeof(JSAMPLE));
+          continue;
+        }
         for (std::size_t i = 0; i < row.size(); ++i) raster.put(out, y * row.size() + i, GETJSAMPLE(row[i]));
       }
       jpeg_finish_decompress(&info_);
@@ -72,7 +79,7 @@ class JpegDecoder {
  private:
   // Lossless JPEG has no colour transform, whatever markers its encoder adds.
   [[nodiscard]] std::optional<bool> stated_ybr() const {
-    if (info_.num_components != 3 || info_.process == JPROC_LOSSLESS) return std::nullopt;
+    if (info_.num_components != 3 || lossless_) return std::nullopt;
     const jpeg_component_info* parts = info_.comp_info;
     if (parts[0].component_id == 'R' && parts[1].component_id == 'G') return false;
     if (parts[0].h_samp_factor > parts[1].h_samp_factor || parts[0].v_samp_factor > parts[1].v_samp_factor)
@@ -95,6 +102,7 @@ class JpegDecoder {
     return {};
   }
 
+  const bool lossless_;
   jpeg_decompress_struct info_{};
   jpeg_error_mgr errors_{};
   jpeg_source_mgr source_{};

@@ -1,6 +1,6 @@
 #include "formats/precomputed/scale.h"
 
-#include "formats/byte_stream.h"
+#include "formats/precomputed/encoding.h"
 #include "formats/text.h"
 
 namespace microtome::formats::precomputed {
@@ -74,20 +74,18 @@ struct Files {
   }
 };
 
-Result<Bytes> read_chunk(const Array& array, const Finder& find, const Shape& position, Bytes values) {
+Result<Bytes> read_chunk(const Array& array, const Encoding& encoding, const Finder& find,
+                         const Shape& position, Bytes values) {
   const std::optional<Place> place = MT_TRY(find(position));
   if (!place) return Bytes();
   const InputFile file = MT_TRY(InputFile::open(place->file));
   const std::uint64_t bytes = place->bytes.value_or(file.size());
-  if (bytes > most_compressed(array.chunk_bytes())) return refuse(place->file, "is too large for one chunk");
+  if (bytes > most_compressed(encoding.most_bytes()))
+    return refuse(place->file, "is too large for one chunk");
   Bytes stored = MT_TRY(file.read(place->offset, bytes));
   const Shape size = array.size_at(position);
   values.resize(static_cast<std::size_t>(chunks::product(size)) * sample_bytes(array.sample));
-  // A chunk that was downloaded from a bucket may be gzipped under its plain name.
-  const bool unzipped = !place->compression && is_gzip(text_of(stored.view())) &&
-                        decompress_exactly(Compression::deflate, stored.span(), values.span());
-  if (!unzipped && !decompress_exactly(place->compression, stored.span(), values.span()))
-    return refuse(place->file, "is damaged or truncated: a chunk does not hold its values");
+  MT_TRY(naming(place->file, encoding.decode(place->compression, std::move(stored), size, values.span())));
   return array.padded(size, std::move(values));
 }
 
@@ -116,12 +114,6 @@ Result<Finder> find_in_files(Array& array, const Json& scale) {
 }  // namespace
 
 Result<Array> read_scale(const Path& folder, const Json& info, const Json& scale) {
-  if (const std::string encoding = lower(scale.at("encoding").get<std::string>()); encoding != "raw") {
-    return fail(
-        Code::invalid,
-        "Neuroglancer's encoding {:.40} is not read: convert it to raw or to Zarr, as TensorStore can",
-        encoding);
-  }
   const Path key = Path(scale.at("key").get<std::string>()).lexically_normal();
   if (key.is_absolute() || key.native().starts_with(".."))
     return fail(Code::invalid, "the key of a scale leads outside its folder");
@@ -132,10 +124,12 @@ Result<Array> read_scale(const Path& folder, const Json& info, const Json& scale
   array.chunk = MT_TRY(chunks::shape_of(chunk));
   array.sample = MT_TRY(chunks::sample_named(lower(info.at("data_type").get<std::string>())));
   MT_TRY(array.set_order(chunks::fortran_order(4)));
+  const Encoding encoding = MT_TRY(Encoding::of(scale, array));
+  if (!encoding.is_raw()) array.scratch_bytes = encoding.most_bytes();
   const Json sharding = scale.value("sharding", Json());
   const Finder find =
       MT_TRY(sharding.is_null() ? find_in_files(array, scale) : find_in_shards(array, sharding));
-  array.read_chunk = std::bind_front(read_chunk, array, find);
+  array.read_chunk = std::bind_front(read_chunk, array, encoding, find);
   array.has_chunk = [find](const Shape& position) -> Result<bool> {
     return MT_TRY(find(position)).has_value();
   };

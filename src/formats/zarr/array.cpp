@@ -16,17 +16,6 @@ constexpr double kMaxChunksInShard = 0x1p20;
 
 // The functions below may throw Json::exception, and their errors do not name the file.
 
-Result<> add_codec(const std::string& name, StoredArray& array) {
-  constexpr std::array<std::string_view, 6> kNames{"gzip", "zlib", "zstd", "blosc", "lz4", "crc32c"};
-  const auto* found = std::ranges::find(kNames, name.starts_with("numcodecs.") ? name.substr(10) : name);
-  if (found == kNames.end()) return fail(Code::invalid, "the codec {:.40} is not supported", name);
-  array.codecs.push_back(static_cast<Codec>(found - kNames.begin()));
-  if (std::ranges::count_if(array.codecs, [](Codec codec) { return codec != Codec::crc32c; }) > 1) {
-    return fail(Code::invalid, "chunks that are compressed twice are not supported");
-  }
-  return {};
-}
-
 Result<> set_fill(const Json& value, StoredArray& array) {
   const std::string text = value.is_string() ? value.get<std::string>() : "";
   std::optional<double> fill = value.is_number() ? value.get<double>() : parse_number(text);
@@ -61,6 +50,8 @@ Result<> set_sample(std::string_view name, char kind, std::optional<std::size_t>
 // `order` lists the axes as a chunk stores them, slowest first.
 Result<> finish(const Shape& order, StoredArray& array) {
   MT_TRY(array.set_order(order));
+  array.scratch_bytes = 2 * (std::max(array.codecs.filtered_bytes(array.chunk_bytes()), array.chunk_bytes()) -
+                             array.chunk_bytes());
   if (!array.sharded) array.index_order = order;
   const auto divides = [](std::uint64_t chunk, std::uint64_t file) { return file % chunk == 0; };
   if (!std::ranges::equal(array.chunk, array.file, divides))
@@ -92,12 +83,14 @@ Result<> read_version_2(const Json& metadata, StoredArray& array) {
   array.file = array.chunk = MT_TRY(shape_of(metadata.at("chunks")));
   const std::string type = metadata.at("dtype").get<std::string>() + "  ";
   MT_TRY(set_sample(trim(type), type[1], parse_number<std::size_t>(type.substr(2)), array));
-  array.big_endian = type[0] == '>';
+  if (type[0] == '>') array.codecs.write_big_endian();
   MT_TRY(set_fill(metadata.value("fill_value", Json()), array));
   // Writers that have no compressor field to spare put theirs among the filters.
-  for (const Json& filter : metadata.value("filters", Json())) MT_TRY(add_codec(filter.at("id"), array));
-  if (const Json& codec = metadata.at("compressor"); !codec.is_null())
-    MT_TRY(add_codec(codec.at("id"), array));
+  const auto add = [&](const Json& codec) {
+    return array.codecs.add(codec.at("id").get<std::string>(), codec, array.sample);
+  };
+  for (const Json& filter : metadata.value("filters", Json())) MT_TRY(add(filter));
+  if (const Json& codec = metadata.at("compressor"); !codec.is_null()) MT_TRY(add(codec));
   Json separator = metadata.value("dimension_separator", Json());
   if (separator.is_null()) separator = has_nested_chunks(array.folder) ? "/" : ".";
   MT_TRY(set_separator(separator, array));
@@ -194,13 +187,16 @@ Result<> read_version_3(const Json& metadata, StoredArray& array) {
   }
   for (const Json& codec : codecs) {
     if (name_of(codec) == "bytes") {
-      array.big_endian = configuration(codec).value("endian", "little") == "big";
+      if (configuration(codec).value("endian", "little") == "big") array.codecs.write_big_endian();
     } else if (name_of(codec) == "transpose") {
       order = MT_TRY(transposed(order, codec));
     } else {
-      MT_TRY(add_codec(name_of(codec), array));
+      MT_TRY(array.codecs.add(name_of(codec), configuration(codec), array.sample));
     }
   }
+  // zarr-python takes the differences in the order of its memory, which the metadata does not state.
+  if (array.codecs.has_delta() && order != c_order(order.size()))
+    return fail(Code::invalid, "a delta with a transpose is not supported");
   return finish(order, array);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "formats/chunks/view.h"
+#include "formats/zarr/codecs.h"
 
 namespace microtome::formats::zarr {
 
@@ -12,13 +13,10 @@ using chunks::View;
 
 Result<Array> read_array(const Path& folder);
 
-enum class Codec : std::uint8_t { gzip, zlib, zstd, blosc, lz4, crc32c };
-
 // All that an array's metadata says.
 struct StoredArray : Array {
   Shape file;  // The part of the array in one file: a chunk, or a shard of them.
-  bool big_endian = false;
-  std::vector<Codec> codecs;  // In the order of encoding.
+  Codecs codecs;
   std::string key_prefix;
   char key_separator = '.';
   bool sharded = false;

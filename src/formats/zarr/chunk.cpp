@@ -1,9 +1,6 @@
 // Finding and decoding the chunks of a Zarr array.
-#include <isa-l/crc.h>
-
 #include <ranges>
 
-#include "formats/decompress.h"
 #include "formats/text.h"
 #include "formats/zarr/array.h"
 
@@ -20,45 +17,14 @@ struct Range {
   [[nodiscard]] bool absent() const { return offset == UINT64_MAX && bytes == UINT64_MAX; }
 };
 
-// Checks and removes the CRC-32C at the end.
-bool strip_checksum(Bytes& bytes) {
-  if (bytes.size() < 4) return false;
-  bytes.resize(bytes.size() - 4);
-  const std::uint32_t crc = ~crc32_iscsi(reinterpret_cast<unsigned char*>(bytes.data()),
-                                         static_cast<int>(bytes.size()), UINT32_MAX);
-  return crc == load<std::uint32_t>(bytes.data() + bytes.size(), 0);
-}
-
-Compression compression_of(Codec codec) {
-  if (codec == Codec::zstd) return Compression::zstd;
-  if (codec == Codec::blosc) return Compression::blosc;
-  return codec == Codec::lz4 ? Compression::lz4 : Compression::deflate;
-}
-
 Result<Bytes> decode_chunk(const StoredArray& array, const InputFile& file, const Range& range, Bytes room) {
   const std::size_t size = array.chunk_bytes();
-  if (range.bytes > most_compressed(size)) return refuse(file.path(), "is too large for one chunk");
-  const bool compressed =
-      std::ranges::any_of(array.codecs, [](Codec codec) { return codec != Codec::crc32c; });
-  Bytes bytes = compressed ? Bytes() : std::exchange(room, {});
+  if (range.bytes > most_compressed(array.codecs.filtered_bytes(size)))
+    return refuse(file.path(), "is too large for one chunk");
+  Bytes bytes = array.codecs.needs_room() ? Bytes() : std::exchange(room, {});
   bytes.resize(range.bytes);
   MT_TRY(file.read(range.offset, bytes.span()));
-  for (auto codec = array.codecs.rbegin(); codec != array.codecs.rend(); ++codec) {
-    if (*codec == Codec::crc32c) {
-      if (!strip_checksum(bytes)) return refuse(file.path(), "is damaged: a chunk fails its checksum");
-      continue;
-    }
-    Bytes decoded = std::exchange(room, {});
-    decoded.resize(size + 64);
-    const std::optional<std::size_t> count = decompress(compression_of(*codec), bytes.span(), decoded.span());
-    if (!count) return refuse(file.path(), "is damaged or truncated: a chunk does not decompress");
-    decoded.resize(*count);
-    bytes = std::move(decoded);
-  }
-  if (bytes.size() != size)
-    return refuse(file.path(), "a chunk has {} bytes instead of {}", bytes.size(), size);
-  if (array.big_endian) swap_bytes(bytes.span(), sample_bytes(array.sample));
-  return bytes;
+  return naming(file.path(), array.codecs.decode(std::move(bytes), array.sample, size, std::move(room)));
 }
 
 std::uint64_t chunks_along(const StoredArray& array, std::size_t axis) {
