@@ -32,34 +32,38 @@ Courtesy::Load Courtesy::measure() {
           std::max<std::int64_t>(tile_threads(), 1)};
 }
 
+// Repair's speed rises only while it is what holds the copying back, or a lull would store up a burst.
 void Courtesy::update(Time now) {
   if (now - measured_at_ < kSamplePeriod) return;
   measured_at_ = now;
   const Load before = std::exchange(load_, gauge_());
   pressure_ = 0;
-  if (load_.tiles == before.tiles || load_.ticks == before.ticks) return;
-  const double idle = static_cast<double>(load_.idle_ticks - before.idle_ticks) /
-                      static_cast<double>(load_.ticks - before.ticks);
-  pressure_ = std::clamp((1 - idle - kRoomy) / (kCrowded - kRoomy), 0.0, 1.0);
+  viewed_ = load_.tiles != before.tiles && load_.ticks != before.ticks;
+  if (!viewed_) return;
+  const double busy = 1 - (static_cast<double>(load_.idle_ticks - before.idle_ticks) /
+                           static_cast<double>(load_.ticks - before.ticks));
+  pressure_ = std::clamp((busy - kRoomy) / (kCrowded - kRoomy), 0.0, 1.0);
+  if (busy > kCrowded || next_repair_at_ > now)
+    repair_speed_ = std::max(repair_speed_ * (1 + kCrowded - busy), 1.0);
 }
 
-Time Courtesy::book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now) const {
-  if (pressure_ == 0) return now;
+Time Courtesy::book(Time& next, std::size_t bytes, double bytes_a_second, Time now) {
   const Time start = std::clamp(next, now, now + kLongestWait);
-  next = start + std::chrono::duration_cast<Duration>(1.0s * pressure_ * bytes / least_bytes_a_second);
+  next = start + std::chrono::duration_cast<Duration>(1.0s * bytes / bytes_a_second);
   return start;
 }
 
 Duration Courtesy::before_ingest(std::size_t bytes, Time now) {
   const std::scoped_lock lock(mutex_);
   update(now);
-  return book(next_ingest_at_, bytes, kLeastIngestBytesASecond, now) - now;
+  return pressure_ == 0 ? 0s : book(next_ingest_at_, bytes, kLeastIngestBytesASecond / pressure_, now) - now;
 }
 
 Time Courtesy::after_repair(std::size_t bytes, Time now) {
   const std::scoped_lock lock(mutex_);
   update(now);
-  return book(next_repair_at_, bytes, kLeastRepairBytesASecond * static_cast<double>(load_.threads), now);
+  const double floor = kLeastRepairBytesASecond * static_cast<double>(load_.threads);
+  return viewed_ ? book(next_repair_at_, bytes, floor * repair_speed_, now) : now;
 }
 
 }  // namespace microtome::node

@@ -28,20 +28,22 @@ class Courtesy {
   // How long an ingest's batch should wait.
   Duration before_ingest(std::size_t bytes, Time now);
   // When the source that has just given these bytes may be asked for more. All of a node's fills share one
-  // rate.
+  // rate, which rises while the machine has processors to spare, and falls to a floor while it has none.
   Time after_repair(std::size_t bytes, Time now);
 
  private:
   // These two need the mutex.
   void update(Time now);
   // Books the bytes after those before `next`, and returns when their time begins.
-  Time book(Time& next, std::size_t bytes, double least_bytes_a_second, Time now) const;
+  static Time book(Time& next, std::size_t bytes, double bytes_a_second, Time now);
 
   std::function<Load()> gauge_;
   std::mutex mutex_;
   Load load_;
   Time measured_at_;
   double pressure_ = 0;  // 0 with no viewers or with processors to spare, and at most 1.
+  bool viewed_ = false;
+  double repair_speed_ = 1;  // As a multiple of the floor.
   Time next_ingest_at_;
   Time next_repair_at_;
 };

@@ -21,7 +21,8 @@ constexpr std::size_t kTurnBytes = 256 * kKiB;
 constexpr std::int64_t kMuchUnsent = 32 * kMiB;
 constexpr Work kFrameWork = 48'000;
 constexpr std::size_t kFrameExtents = 56;
-constexpr Work kLeastWork = 256;  // What an extent costs however small its answer is.
+constexpr Work kLeastWork = 256;    // What an extent costs however small its answer is.
+constexpr Work kCopyWork = 40'000;  // To encrypt and send a blob.
 constexpr std::size_t kMaxReading = 768;
 constexpr std::size_t kMaxBlobDepth = 128;  // A hard disk needs many reads in its queue, to join them.
 constexpr std::int64_t kMaxNodeBlobs = 1024;
@@ -177,6 +178,8 @@ Result<> TileSession::admit(wire::Ask ask) {
     return fail(Code::overloaded, "a node has too much work queued for this client");
   audit(order, !leaf.on_voxels);
   std::ranges::reverse(ask.extents);
+  // A blob for another node's store waits for a turn of background work, which lets viewers' tiles go first.
+  if (background && principal_.is_node() && !leaf.on_voxels) leaf.work = std::max(leaf.work, kCopyWork);
   const Work work = std::max(leaf.work, kLeastWork);
   const std::size_t count = ask.extents.size();
   (background ? account_->background_extents : account_->viewed_extents) += std::ssize(ask.extents);

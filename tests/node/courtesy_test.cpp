@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
+#include <cmath>
+
 namespace microtome::node {
 namespace {
 
@@ -23,6 +27,39 @@ TEST(Courtesy, IngestWaitsOnlyForViewersOnABusyMachine) {
   EXPECT_NEAR(to_ms(ingest_time(1000, 45)), 5'000, 1);
   EXPECT_NEAR(to_ms(ingest_time(1000, 60)), 10'000, 1);
   EXPECT_NEAR(to_ms(ingest_time(1000, 100)), 10'000, 1);
+}
+
+// The MB/s at which eight sources end up being read, on a machine of four threads that `viewers` keep so
+// busy.
+double repair_rate(double viewers, double busy_for_each_mb_s) {
+  constexpr int kBatchMb = 1;
+  const Time start = Clock::now();
+  Time now = start;
+  double copied_mb = 0;
+  Courtesy::Load load{.threads = 4};
+  Courtesy courtesy([&, sampled_at = start - 1s, sampled_mb = 0.0]() mutable {
+    const double mb_s = (copied_mb - std::exchange(sampled_mb, copied_mb)) * 1000 /
+                        to_ms(now - std::exchange(sampled_at, now));
+    const double idle = std::max(1 - viewers - (mb_s * busy_for_each_mb_s), 0.0);
+    return load = {load.tiles + 1, load.ticks + 1000, load.idle_ticks + std::lround(1000 * idle), 4};
+  });
+  std::array<Time, 8> ready_at{};
+  double settled_mb = 0;
+  while (now < start + 20s) {
+    Time& next = *std::ranges::min_element(ready_at);
+    now = std::max(now, next);
+    copied_mb += kBatchMb;
+    settled_mb += now >= start + 10s ? kBatchMb : 0;
+    next = courtesy.after_repair(kBatchMb * 1'000'000, now) + 1ms;
+  }
+  return settled_mb / 10;
+}
+
+TEST(Courtesy, RepairUsesWhatViewersLeave) {
+  EXPECT_NEAR(repair_rate(0.4, 0.001), 200, 20);
+  EXPECT_NEAR(repair_rate(0.4, 0.003), 67, 7);
+  EXPECT_NEAR(repair_rate(0.1, 0.001), 500, 50);
+  EXPECT_NEAR(repair_rate(0.9, 0.001), 40, 1);
 }
 
 TEST(Courtesy, WaitsAreBoundedAndEndWithTheViewers) {

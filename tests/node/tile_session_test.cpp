@@ -64,6 +64,34 @@ class StalledClient : TileSession::Host, Extents {
     return turns;
   }
 
+  // Another node asks for 16 blobs to copy, whose reads all end at once. Returns the replies that have been
+  // sent before the next turn, and after each.
+  std::vector<std::size_t> replies_to_a_copy() {
+    std::vector<ExtentId> extents(16);
+    std::iota(extents.begin(), extents.end(), 0);
+    Bytes frame;
+    wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer,
+                      {.operation = ops::FetchJob::kName, .background = true}, extents);
+    const auto session =
+        std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{"node", wire::Role::node},
+                                      static_cast<Extents&>(*this), ops::all_operations());
+    EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
+    session->take_turn();
+    const std::string blob(20'000, 'x');
+    for (Arrival read : reads_) {
+      read.blob = bytes_of(blob);
+      session->arrive(read);
+    }
+    std::vector<std::size_t> replies{kinds.size()};
+    while (!session->idle() && replies.size() < 10) {
+      EXPECT_TRUE(session->in_background());
+      unsent_ = 0;
+      session->take_turn();
+      if (replies.back() < kinds.size()) replies.push_back(kinds.size());
+    }
+    return replies;
+  }
+
   // Asks for many blobs as background work, and then for one that is not. Returns whether that one's read
   // begins though none has ended.
   bool reads_an_urgent_blob_at_once() {
@@ -138,6 +166,10 @@ TEST(TileSession, RefusesAnAskThatNeedsALaterRevision) {
 // A long read asks so whether an extent that lies far ahead is lost.
 TEST(TileSession, ABlobThatIsNotBackgroundWorkPassesThoseThatAre) {
   EXPECT_TRUE(StalledClient().reads_an_urgent_blob_at_once());
+}
+
+TEST(TileSession, SendsCopiesOnlyInShortTurnsOfBackgroundWork) {
+  EXPECT_EQ(StalledClient().replies_to_a_copy(), (std::vector<std::size_t>{0, 1, 2}));
 }
 
 TEST(TileSession, SumsOnlyAFewExtentsInATurn) {
