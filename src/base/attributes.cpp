@@ -1,6 +1,7 @@
 #include "base/attributes.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/fold_case.h"
 #include "base/json.h"
@@ -146,6 +147,10 @@ bool Filter::Condition::fits(std::string_view value) const {
   if (value.empty()) return pattern.empty();
   if (dates) return dates->holds(value);
   if (matches(value, pattern)) return true;
+  if (key.ends_with("_uid")) {
+    return std::ranges::any_of(std::views::split(pattern, ','),
+                               [&](const auto& one) { return std::string_view(one) == value; });
+  }
   if (!is_date_key(key) || !pattern.contains('*')) return false;
   std::string packed(value);  // As DICOM writes it.
   std::erase(packed, '-');

@@ -44,7 +44,7 @@ Action declare(CLI::App& app) {
       ->check(CLI::Range(16, 1 << 20))
       ->capture_default_str();
   app.add_option("--allow-origin", arguments->origins,
-                 "A site whose pages may read OME-Zarr; may be repeated");
+                 "A site whose pages may read OME-Zarr and DICOMweb; may be repeated");
   app.add_option("--neuroglancer", arguments->neuroglancer, "The Neuroglancer page that links open, or none")
       ->capture_default_str();
   return [arguments](const Globals& globals) { return run(*arguments, globals); };

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "gateway/asset_reply.h"
+#include "gateway/dicomweb/routes.h"
 #include "gateway/scan_routes.h"
 #include "gateway/slice_route.h"
 #include "gateway/voxels.h"
@@ -36,6 +37,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/scans/{name}", describe_scan},
     {"/v1/scans", list_scans},
     {"/v1/token", accept_token},
+    {"/dicom-web/*", dicomweb::answer},
 });
 
 bool matches(const Route& route, const std::vector<std::string>& path) {

@@ -3,6 +3,7 @@
 
 #include "base/parallel.h"
 #include "gateway/budget.h"
+#include "gateway/dicomweb/names.h"
 #include "gateway/idlers.h"
 #include "gateway/origins.h"
 #include "gateway/reach.h"
@@ -24,6 +25,7 @@ struct Commons {
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};
   TokenWatch tokens{};
+  dicomweb::Names dicom_names{};
   Turns streams{10240, 1};
   Turns requests{2048, 1};     // HTTP requests, until their answers are ready.
   Turns forms{128 * kMiB, 1};  // The large bodies of requests, in bytes. As with connections, all get half.

@@ -302,6 +302,14 @@ class Download {
 
 }  // namespace
 
+Async<Result<Pieces>> download_frame(Call call, ScanInfo scan, FrameIndex frame, Box box) {
+  FlatFile file(FlatFormat::raw, scan, scan.volume);
+  const auto download = std::make_shared<Download>(call, co_await own_executor(), std::move(scan), 0, box,
+                                                   std::move(file), std::vector{frame});
+  MT_CO_TRY(co_await download->prepare());
+  co_return Pieces([download] { return download->next(); });
+}
+
 Async<Result<Reply>> export_scan(Call call) {
   constexpr std::array kExtensions{"raw", "nii", "nrrd"};  // By FlatFormat.
   Params& params = call.request.params;

@@ -19,7 +19,7 @@ struct GatewayOptions {
   std::string cert_file;
   std::string key_file;
   std::size_t memory_bytes = 4096 * kMiB;      // For slices being merged or sent.
-  std::vector<std::string> allowed_origins;    // Sites whose pages may read OME-Zarr.
+  std::vector<std::string> allowed_origins;    // Sites whose pages may read OME-Zarr and DICOMweb.
   std::string neuroglancer = kNoNeuroglancer;  // As in LinkSites. Its site may read links.
 };
 

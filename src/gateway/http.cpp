@@ -18,6 +18,7 @@
 
 #include "gateway/api.h"
 #include "gateway/content_policy.h"
+#include "gateway/dicomweb/routes.h"
 #include "gateway/meters.h"
 #include "gateway/origins.h"
 #include "gateway/voxels.h"
@@ -53,7 +54,7 @@ constexpr std::string_view kEnclosingHead =
 constexpr std::size_t kPulseBytes = 256;
 
 // No cache may keep an answer, since the next may be of a newer version. No other site may read an answer,
-// unless it is allowed OME-Zarr.
+// unless it is allowed OME-Zarr and DICOMweb.
 constexpr std::array<std::pair<const char*, const char*>, 6> kGuards{{
     {"Cache-Control", "no-store"},
     {"Cross-Origin-Opener-Policy", "same-origin"},
@@ -79,6 +80,11 @@ void normalise(HttpRequest& request) {
   const std::string target(url->encoded_target());
   request.set(http::field::host, std::string(url->encoded_host_and_port()));
   request.target(target.starts_with('/') ? target : '/' + target);
+}
+
+// Whether the pages of allowed sites may read it.
+bool is_shared(const std::vector<std::string>& path) {
+  return names_zarr(path) || dicomweb::is_named_by(path);
 }
 
 // Browsers let any page open a WebSocket, and say whose page it is. Other clients send no Origin.
@@ -122,7 +128,7 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
     }
     co_return ask_to_be_passed_over();
   }
-  if (message->method() == http::verb::options && request && names_zarr(request->path))
+  if (message->method() == http::verb::options && request && is_shared(request->path))
     co_return Reply{.content_type = "text/plain"};  // A browser asks whether its page may send a token.
   if (message->method() != http::verb::get && message->method() != http::verb::head &&
       message->method() != http::verb::post) {
@@ -152,7 +158,7 @@ awaitable<Reply> answer(const HttpRequest* message, const Guest* guest, Commons*
   auto request = Request::parse(message->target(), message->body(), (*message)[http::field::authorization]);
   if (request) request->stop = std::move(stop);
   Origins::Headers shared;
-  if (request && names_zarr(request->path) && message->count(http::field::origin) > 0)
+  if (request && is_shared(request->path) && message->count(http::field::origin) > 0)
     shared = commons->origins.headers_for((*message)[http::field::origin], request->by_link);
   Reply reply = co_await answer_parsed(message, std::move(request), guest, commons);
   if (reply.status == 503 && allows_failover(*message) && co_await commons->reach.explains_failure())

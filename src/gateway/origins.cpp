@@ -34,7 +34,7 @@ Origins::Headers Origins::headers_for(const std::string& origin, bool by_link) c
   const bool reads_links = *site == neuroglancer || is_loopback(*site);
   if (std::ranges::count(allowed, *site) == 0 && !(by_link && reads_links)) return {};
   return {{"Access-Control-Allow-Origin", *site},
-          {"Access-Control-Allow-Headers", "Authorization, Range"},
+          {"Access-Control-Allow-Headers", "Accept, Authorization, Range"},
           {"Access-Control-Allow-Private-Network", "true"},
           {"Access-Control-Expose-Headers", "Retry-After"},
           {"Access-Control-Max-Age", "600"}};

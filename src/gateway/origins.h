@@ -1,4 +1,4 @@
-// The other sites whose pages may read a gateway's OME-Zarr, as CORS defines it.
+// The other sites whose pages may read a gateway's OME-Zarr and DICOMweb, as CORS defines it.
 #pragma once
 
 #include <optional>

@@ -27,9 +27,15 @@ unsigned status_of(Code code) {
 
 }  // namespace
 
+Reply text_reply(std::string text) {
+  const auto kept = std::make_shared<const std::string>(std::move(text));
+  return {.body = bytes_of(*kept), .storage = kept};
+}
+
 Reply json_reply(const Json& json) {
-  auto text = std::make_shared<const std::string>(dump(json) + "\n");
-  return {.content_type = "application/json", .body = bytes_of(*text), .storage = text};
+  Reply reply = text_reply(dump(json) + "\n");
+  reply.content_type = "application/json";
+  return reply;
 }
 
 std::shared_ptr<const Bytes> gzipped(ByteView bytes) {

@@ -25,6 +25,7 @@ struct Reply {
   std::function<Async<Result<Reply>>()> more{};
 };
 
+Reply text_reply(std::string text);  // With no content type.
 Reply json_reply(const Json& json);
 std::shared_ptr<const Bytes> gzipped(ByteView bytes);
 void set_gzipped(Reply& reply, const std::shared_ptr<const Bytes>& packed);

@@ -10,7 +10,8 @@ constexpr double kMostVoxels = 1 << 26;
 constexpr double kMostLightVoxels = 1 << 21;
 constexpr double kMostLightExtents = 1 << 12;
 
-// A box that is not bulk goes with the light slices, so it must be small in both voxels and extents.
+}  // namespace
+
 bool is_light(const Selection& selection) {
   double extents = 1;
   for (std::size_t axis = 0; axis < 3; ++axis) {
@@ -20,8 +21,6 @@ bool is_light(const Selection& selection) {
   return extents <= kMostLightExtents &&
          static_cast<double>(Box{{}, selection.size}.voxels()) <= kMostLightVoxels;
 }
-
-}  // namespace
 
 // A user's readers each learn of a new version by themselves, so the box must be no older than the user's
 // last open.

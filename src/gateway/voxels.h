@@ -17,10 +17,18 @@ Async<Result<Reply>> read_zarr(Call call);
 // A level or a box of any size as a file, which is sent while it is read.
 Async<Result<Reply>> export_scan(Call call);
 
+// Gives the next piece of a body, which is valid until the next call.
+using Pieces = std::function<Async<Result<Reply>>()>;
+// The stored voxels of a box, read as for `export_scan`. No piece has parts of two planes.
+Async<Result<Pieces>> download_frame(Call call, ScanInfo scan, FrameIndex frame, Box box);
+
 // /v1/scans/NAME/stats
 Async<Result<Reply>> measure_scan(Call call);
 // Answers as soon as a box cannot be read, or else after a while.
 Async<Result<Reply>> watch_box(Call call);
+
+// A box that is not bulk goes with the light slices, so it must be small in both voxels and extents.
+bool is_light(const geometry::Selection& selection);
 
 // An order for a box of about so many voxels of the call's scan, with the call's deadline and stop. A version
 // that is yet to come is a conflict, and not an outage that a reader would wait out.

@@ -46,6 +46,12 @@ TEST(Filter, IgnoresCaseAndAccents) {
   EXPECT_FALSE(finds("patient_name=राम", "patient_name", "रमा"));
 }
 
+TEST(Filter, TakesAListOfUids) {
+  for (const char* uid : {"1.2", "1.3"}) EXPECT_TRUE(finds("study_uid=1.2,1.3", "study_uid", uid));
+  EXPECT_FALSE(finds("study_uid=1.2,1.3", "study_uid", "1"));
+  EXPECT_FALSE(finds("modality=CT,MR", "modality", "CT"));
+}
+
 TEST(Filter, PassesOverOnlyDicomsOwnUidsForAShortWord) {
   EXPECT_TRUE(finds("*=*s-17*", "sample_uid", "S-17"));
   EXPECT_FALSE(finds("*=*840*", "series_uid", "1.2.840.113619"));

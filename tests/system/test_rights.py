@@ -82,6 +82,10 @@ OF_ADD = OF_OWN_SCANS | set(
 )
 OF_LINKS = {"cluster.hello", "cluster.roster", "scan.hints", "scan.open", "token.link", "version.lacks"}
 
+DICOM_PATHS = ["series", "instances", "{study}/series", "{study}/instances", "{series}/instances"]
+DICOM_PATHS += [level + end for level in ("{study}", "{series}", "{image}") for end in ("", "/metadata")]
+DICOM_PATHS += ["{image}/frames/1"]
+
 # Who may use each route, and a query that it accepts. A description is also for the token that added the scan.
 ROUTES = {
     "/healthz": ("anyone", ""),
@@ -100,6 +104,8 @@ ROUTES = {
     "/v1/scans/{name}/zarr/{version}/real/zarr.json": ("reader", ""),
     "/v1/scans/{name}/zarr/{version}/0/c/0/0/0": ("reader", ""),
     "/v1/stream": ("reader", ""),
+    "/dicom-web/studies": ("lister", ""),
+    **{f"/dicom-web/{path}": ("lister", "") for path in DICOM_PATHS},
 }
 
 # Each credential's grants, of which those on `z` are foreign to the scan `a`.
@@ -207,6 +213,13 @@ def test_a_call_about_a_scan_needs_the_role_on_that_scan(cluster, tokens, creden
 
 
 def is_served(gateway, path, query, token):
+    if path.startswith("/dicom-web/"):  # It finds scans by a listing, so a foreign one is absent.
+        url = json.loads(gateway.get("/dicom-web/instances?limit=1").body)[0]["00081190"]["Value"][0]
+        image = url.split("/dicom-web/")[1]
+        levels = {"study": image.split("/series")[0], "series": image.split("/instances")[0], "image": image}
+        status = gateway.get(path.format(**levels), token).status
+        assert status in (200, 204, 401, 403, 404), (path, status)
+        return status == 200
     if path == "/v1/stream":
         with gateway.stream(token) as stream:
             answer = stream.greeting if "error" in stream.greeting else stream.slice("a", **LAYER)
@@ -226,6 +239,7 @@ def test_a_route_needs_the_role_on_its_scan(cluster, tokens, credential):
         "anyone": True,
         "any role": bool(anywhere),
         "any role on scans": bool(anywhere - {"metrics"}),
+        "lister": bool(here - {"metrics", "add"}),
         "reader": bool(here - {"metrics", "add"}) or credential == "link",
     }
     expected = {path: allowed[who] for path, (who, _) in ROUTES.items()}
@@ -236,4 +250,4 @@ def test_a_route_needs_the_role_on_its_scan(cluster, tokens, credential):
     }
     assert served == expected
     listing = gateway.get("/v1/scans", tokens[credential]).body
-    assert (b'"name":"a"' in listing) == (allowed["reader"] and credential != "link")
+    assert (b'"name":"a"' in listing) == allowed["lister"]
