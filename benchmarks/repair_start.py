@@ -82,7 +82,9 @@ def probe(folder: Path, node: int, depth: int, opens: bool, until: float) -> Wai
             return outcome == "served" and struct.unpack_from("<I", body, body[4] + 4)[0] != MISSING
 
         def can_open() -> bool:
-            return "record" in protocol.call_on(link, stream, "scan.open", {"name": "scan-0"})
+            return "record" in protocol.call_on(
+                link, stream, "scan.open", {"name": "scan-0", "format_level": 2}
+            )
 
         request = can_open if opens else partial(holds, next(filter(holds, range(EXTENTS_IN_A_LAYER))))
         waits = []

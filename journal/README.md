@@ -25,6 +25,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [One design of storage for repair, huge scans, edits and frames](storage-design.md)
 - [Time points and channels in one version](frames.md)
 - [Placing cubes of extents](cubes.md)
+- [Keeping each copy of a cube whole](whole-cubes.md)
 - [Letting the whole cluster serve a hot scan](hot-scans.md)
 - [Crowds on busy hosts](crowds-on-busy-hosts.md)
 - [Each version names its own nodes](placement-by-version.md)

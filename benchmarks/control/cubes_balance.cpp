@@ -1,5 +1,5 @@
 // Places an archive by cubes, and prints how evenly it lies and how many partners a node has.
-// Usage: cubes_balance [NODES [RACKS [ORDER [SCANS]]]]
+// Usage: cubes_balance [NODES [RACKS [ORDER [SCANS [STRIPED]]]]]
 // ORDER says how ids fall in racks: 0 rack by rack, 1 in turn, and any other number at random, with that
 // seed.
 #include <algorithm>
@@ -36,14 +36,14 @@ void describe(const char* what, const std::vector<double>& values, double scale)
              least / mean, most / mean);
 }
 
-void run(NodeId nodes, std::uint32_t racks, std::uint32_t order, std::uint32_t scans) {
+void run(NodeId nodes, std::uint32_t racks, std::uint32_t order, std::uint32_t scans, bool whole) {
   std::vector<std::uint32_t> rack_of(nodes);
   for (NodeId node = 0; node < nodes && racks > 0; ++node)
     rack_of[node] = 1 + (order == 1 ? node % racks : node * racks / nodes);
   if (order > 1) std::ranges::shuffle(rack_of, std::mt19937_64(order));
   std::vector<catalog::Layout::Member> members;
   for (NodeId node = 0; node < nodes; ++node) members.push_back({node, rack_of[node]});
-  const catalog::Layout layout = catalog::founded_on(members);
+  const catalog::Layout layout = catalog::founded_on(members, 2, whole);
   std::mt19937_64 random(scans);
   std::vector<double> on_node(nodes);
   std::vector<double> on_disk(nodes * kDisks);
@@ -85,7 +85,7 @@ int main(int argc, char** argv) try {
   const auto number = [&](int index, std::uint32_t otherwise) {
     return index < argc ? static_cast<std::uint32_t>(std::stoul(argv[index])) : otherwise;
   };
-  microtome::run(number(1, 240), number(2, 0), number(3, 0), number(4, 6000));
+  microtome::run(number(1, 240), number(2, 0), number(3, 0), number(4, 6000), number(5, 0) == 0);
 } catch (const std::exception&) {
   return 2;
 }

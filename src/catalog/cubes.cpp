@@ -85,7 +85,8 @@ class Cells {
 
   // The second copy goes to a node of the cell in another rack. Where the first holder's rack has most of the
   // cell, the few others would be swamped, so some stripes go to any node in another rack.
-  [[nodiscard]] NodeId second_holder(std::uint64_t key, NodeId first) const {
+  // The node whose turn it is takes the place of any other initial node of the cell, if it can.
+  [[nodiscard]] NodeId second_holder(std::uint64_t key, NodeId first, NodeId in_turn = kAnyNode) const {
     const std::uint32_t rack = std::ranges::lower_bound(everyone_, first, {}, &Seat::node)->rack;
     const auto apart = [&](const Seat& seat) {
       return seat.node != first && (rack == 0 || seat.rack != rack);
@@ -94,8 +95,23 @@ class Cells {
     const std::uint64_t others = std::ranges::count_if(cell, apart);
     const bool stays = (key >> 48) * 2 * (cell.size() - others) < (3 * others) << 16;
     const std::vector<Seat>& seats = stays ? cell : everyone_;
-    return rendezvous(key, seats | std::views::filter(apart) | std::views::transform(&Seat::node))
-        .value_or(first);
+    const NodeId drawn =
+        rendezvous(key, seats | std::views::filter(apart) | std::views::transform(&Seat::node))
+            .value_or(first);
+    const auto seat = std::ranges::find(cell, in_turn, &Seat::node);
+    return stays && is_initial(drawn) && seat != cell.end() && apart(*seat) ? in_turn : drawn;
+  }
+
+  // In each round of the deal, every node of a cell is the partner of one other, and in the next of another.
+  // So the nodes get even shares, as they would not by lot from so few cubes.
+  [[nodiscard]] NodeId partner(std::span<const NodeId> order, std::size_t at, std::uint64_t round) const {
+    const std::uint32_t cell = of(order[at]);
+    const std::size_t size = std::ranges::count(order, cell, [&](NodeId node) { return of(node); });
+    for (std::size_t steps = size < 2 ? 0 : 1 + (round % (size - 1)); steps > 0;) {
+      at = at + 1 == order.size() ? 0 : at + 1;
+      steps -= of(order[at]) == cell ? 1 : 0;
+    }
+    return order[at];
   }
 
  private:
@@ -133,7 +149,8 @@ struct Cubes::Rules {
   std::size_t members;
 };
 
-Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape) : version_(version) {
+Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape)
+    : version_(version), stripes_(layout.whole ? 1 : kStripes) {
   const Dims counts = geometry::grid_of(shape, 0).counts;
   const std::uint32_t side = side_for(counts);
   std::uint32_t cubes = 0;
@@ -173,9 +190,11 @@ const Cubes::Block& Cubes::deal_block(std::uint32_t number) const {
     const std::uint64_t key = mix64(version_ + mix64(cube + 1ULL));
     CubeHolders& holders = block->holders[cube % kBlockCubes];
     holders.first = rules_->cells.first_holder(key, order[turn % order.size()]);
-    for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe)
-      holders.stripes[stripe] = rules_->cells.second_holder(mix64(key + stripe + 1), holders.first);
-    if (const auto& steps = rules_->steps) block->amend(holders, key, *steps);
+    const NodeId partner =
+        stripes_ > 1 ? kAnyNode : rules_->cells.partner(order, turn % order.size(), cube / order.size());
+    for (std::uint32_t stripe = 0; stripe < stripes_; ++stripe)
+      holders.stripes[stripe] = rules_->cells.second_holder(mix64(key + stripe + 1), holders.first, partner);
+    if (const auto& steps = rules_->steps) block->amend(holders, key, stripes_, *steps);
   }
   const Block* rival = nullptr;  // Another thread may have dealt the same cubes meanwhile.
   return blocks_[number].compare_exchange_strong(rival, block.get()) ? *block.release() : *rival;
@@ -185,10 +204,10 @@ std::size_t Cubes::width_of(const geometry::Shape& shape) {
   return kMostCells * std::min<std::size_t>(cells_wanted(shape), kMostCells);
 }
 
-void Cubes::Block::amend(CubeHolders& cube, std::uint64_t key, const Steps& steps) {
+void Cubes::Block::amend(CubeHolders& cube, std::uint64_t key, std::uint32_t stripes, const Steps& steps) {
   std::array<Outcome, kStripes> outcomes;
   bool changed = false;
-  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe) {
+  for (std::uint32_t stripe = 0; stripe < stripes; ++stripe) {
     const Holders dealt{cube.first, cube.stripes[stripe]};
     outcomes[stripe] = follow(steps, {key, stripe, dealt});
     changed = changed || outcomes[stripe].fork != kNone || outcomes[stripe].holders != dealt;
@@ -235,8 +254,8 @@ void Cubes::Block::visit_leaves(const Outcome& outcome, double share,
 template <class Visit>
 void Cubes::visit_holders(std::uint32_t cube, const Visit& visit) const {
   const Block& block = block_of(cube);
-  for (std::uint32_t stripe = 0; stripe < kStripes; ++stripe)
-    block.visit_leaves(block.outcome(cube, stripe), 1.0 / kStripes, visit);
+  for (std::uint32_t stripe = 0; stripe < stripes_; ++stripe)
+    block.visit_leaves(block.outcome(cube, stripe), 1.0 / stripes_, visit);
 }
 
 // A row of extents crosses the same cubes as most of its neighbours, so the stretches of a row that lie in
@@ -299,11 +318,12 @@ std::vector<ExtentId> Cubes::share(std::span<const NodeId> nodes, ExtentId first
 
 std::vector<ExtentId> Cubes::moved_in(const Cubes& other, ExtentId first, ExtentId end) const {
   const auto differs = [&](std::uint32_t cube) {
-    return std::ranges::any_of(std::views::iota(0U, kStripes), [&](std::uint32_t stripe) {
-      const Outcome mine = block_of(cube).outcome(cube, stripe);
-      const Outcome theirs = other.block_of(cube).outcome(cube, stripe);
-      return mine.fork != kNone || theirs.fork != kNone || mine.holders != theirs.holders;
-    });
+    return stripes_ != other.stripes_ ||
+           std::ranges::any_of(std::views::iota(0U, stripes_), [&](std::uint32_t stripe) {
+             const Outcome mine = block_of(cube).outcome(cube, stripe);
+             const Outcome theirs = other.block_of(cube).outcome(cube, stripe);
+             return mine.fork != kNone || theirs.fork != kNone || mine.holders != theirs.holders;
+           });
   };
   return select(first, end, differs, [&](std::uint32_t cube, ExtentId extent) {
     return !std::ranges::is_permutation(holders(cube, extent), other.holders(cube, extent));

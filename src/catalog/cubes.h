@@ -1,8 +1,8 @@
-// Placement by cubes, the rule of layouts of formats 3 and 4. It is part of the stored format, and
+// Placement by cubes, the rule of layouts of formats 3 to 5. It is part of the stored format, and
 // docs/catalog-format.md states it.
 //
 // A cube of neighbouring extents has its first copy on one node, so that a slice asks few nodes. Its second
-// copy is striped over several others, so that a crowd or a lost node spreads. Both stay within one small
+// copy is on one other node in format 5, and striped over several before. Both stay within one small
 // cell of nodes, so that few pairs of disks share any extent. The steps of a layout then amend that.
 #pragma once
 
@@ -25,7 +25,7 @@ using Shares = std::array<double, Holders::kMaxCopies + 1>;
 // what is looked at. Thread-safe.
 class Cubes {
  public:
-  static constexpr std::uint32_t kStripes = 6;  // Of a cube's second copy.
+  static constexpr std::uint32_t kStripes = 6;  // Of a cube's second copy, unless that is whole.
 
   Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape);
   Cubes(const Cubes&) = delete;
@@ -39,7 +39,7 @@ class Cubes {
   [[nodiscard]] std::uint32_t cube(ExtentId extent) const;
   [[nodiscard]] Holders holders(std::uint32_t cube, ExtentId extent) const {
     const Block& block = block_of(cube);
-    const Outcome found = block.outcome(cube, (mix64(extent) >> 32) * kStripes >> 32);
+    const Outcome found = block.outcome(cube, (mix64(extent) >> 32) * stripes_ >> 32);
     return found.fork == kNone ? found.holders : block.resolve(found, version_, extent);
   }
   // The nodes that may hold something, in rising order.
@@ -83,7 +83,7 @@ class Cubes {
                                     : amended[dealt.amended][stripe];
     }
     [[nodiscard]] Holders resolve(Outcome outcome, VersionId version, ExtentId extent) const;
-    void amend(CubeHolders& cube, std::uint64_t key, const Steps& steps);
+    void amend(CubeHolders& cube, std::uint64_t key, std::uint32_t stripes, const Steps& steps);
     Outcome follow(const Steps& steps, Steps::Stripe stripe, int depth = 0);
     template <class Visit>
     void visit_leaves(const Outcome& outcome, double share, const Visit& visit) const;
@@ -110,6 +110,7 @@ class Cubes {
   void visit_first_frame(ExtentId first, ExtentId end, const CubeTest& cube_wanted, const Visit& visit) const;
 
   VersionId version_;
+  std::uint32_t stripes_;
   std::vector<Level>
       levels_;  // Of the first frame. The extents and cubes of each other follow the one before.
   std::uint32_t frames_ = 1;

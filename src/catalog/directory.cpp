@@ -154,7 +154,8 @@ class AnyNodeDirectory final : public Directory {
   Result<PendingIngest> begin_ingest(const std::string& name, bool replace, const IngestPlan& plan) override {
     MT_TRY(check_scan_name(name));
     return field<PendingIngest>(
-        write("ingest.begin", {{"name", name}, {"replace", replace}, {"plan", plan}}, kIngestPatience),
+        write("ingest.begin", {{"name", name}, {"replace", replace}, {"plan", plan}, {"format_level", 2}},
+              kIngestPatience),
         "ingest");
   }
 

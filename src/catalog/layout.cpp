@@ -85,11 +85,12 @@ std::uint64_t Layout::hash() const {
     for (const Member& member : nodes) add(member.node, member.rack);
     for (const NodeId node : avoided) add(node);
   }
+  if (whole) add(whole);
   return hash;
 }
 
-Layout founded_on(std::vector<Layout::Member> members, std::size_t copies) {
-  Layout layout{std::move(members)};
+Layout founded_on(std::vector<Layout::Member> members, std::size_t copies, bool whole) {
+  Layout layout{.members = std::move(members), .whole = whole};
   layout.initial_nodes = layout.nodes();
   if (copies > 2) layout.steps.push_back({Kind::add_third});
   return layout;

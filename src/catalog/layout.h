@@ -58,6 +58,8 @@ struct Layout {
   std::vector<NodeId>
       initial_nodes{};  // The nodes that the cubes were dealt to, members or not, in rising order.
   std::vector<Step> steps{};
+  // Whether each copy of a cube lies whole on one node (format 5). Otherwise all but the first are striped.
+  bool whole = false;
 
   [[nodiscard]] bool has_sides() const { return !members.empty() && members.front().seat; }
   [[nodiscard]] bool has_cubes() const { return !initial_nodes.empty(); }
@@ -80,7 +82,7 @@ struct Layout {
 };
 
 // A fresh layout of cubes. The members must have racks, and no seats.
-Layout founded_on(std::vector<Layout::Member> members, std::size_t copies = 2);
+Layout founded_on(std::vector<Layout::Member> members, std::size_t copies = 2, bool whole = false);
 
 // The racks of the members, up to `most`. A node whose rack is unknown counts as a rack.
 std::size_t count_racks(std::span<const Layout::Member> members, std::size_t most);

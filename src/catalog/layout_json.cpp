@@ -162,12 +162,15 @@ void to_json(Json& out, const Layout& layout) {
   if (!layout.has_cubes()) return;
   if (layout.initial_nodes != layout.nodes()) out["founders"] = pack(layout.initial_nodes);
   for (const Step& step : layout.steps) out["steps"].push_back(describe_step(step));
-  out = {{"cubes", std::move(out)}};
+  out = {{layout.whole ? "whole_cubes" : "cubes", std::move(out)}};
 }
 
 void from_json(const Json& in, Layout& layout) {
   if (in.contains("cubes")) {
     layout = parse_cubes(in.at("cubes"));
+  } else if (in.contains("whole_cubes")) {
+    layout = parse_cubes(in.at("whole_cubes"));
+    layout.whole = true;
   } else {
     layout = {in.contains("sides") ? parse_sides(in.at("sides")) : parse_members(in)};
   }

@@ -176,11 +176,37 @@ TEST(Cubes, SharesAmongNodesMatchTheHolders) {
   EXPECT_EQ(Placement(fresh(240), 7, of).shares_among(some)[2], 0);  // They are in different cells.
 }
 
+TEST(Cubes, AWholeCubeHasOneNodeForEachCopyAndANodeStillHasItsCellForPartners) {
+  for (const std::size_t copies : {2, 3}) {
+    const Layout layout = founded_on(fresh(60, 6).members, copies, true);
+    std::map<NodeId, std::set<NodeId>> partners;
+    for (VersionId id = 0; id < 20; ++id) {
+      const geometry::Shape of = shape(kLarge, 1);
+      const Placement placement(layout, mix64(id), of);
+      std::vector<ExtentId> some;
+      for (ExtentId extent = 0; extent < geometry::extent_count(of); extent += 7) some.push_back(extent);
+      std::map<std::uint32_t, Holders> cubes;
+      placement.route(some, 0, [&](const Holders& holders, std::uint32_t cube) {
+        ASSERT_EQ(cubes.try_emplace(cube, holders).first->second, holders);
+        partners[holders[0]].insert(holders[1]);
+      });
+    }
+    ASSERT_EQ(partners.size(), 60);
+    for (const auto& [node, others] : partners) {
+      EXPECT_GE(others.size(), 6) << node;
+      EXPECT_LE(others.size(), 15) << node;
+    }
+  }
+}
+
 TEST(Cubes, TheirLayoutsAreStoredAsDocumented) {
   Layout layout = fresh(3);
   EXPECT_EQ(dump(layout), R"({"cubes":{"nodes":[0,1,2]}})");
   layout.members = {{0, 1}, {2, 2}, {5, 1}};
   EXPECT_EQ(dump(layout), R"({"cubes":{"founders":[0,1,2],"nodes":[0,2,5],"racks":[1,2,1]}})");
+  EXPECT_EQ(Json(layout).get<Layout>(), layout);
+  layout.whole = true;
+  EXPECT_EQ(dump(layout), R"({"whole_cubes":{"founders":[0,1,2],"nodes":[0,2,5],"racks":[1,2,1]}})");
   EXPECT_EQ(Json(layout).get<Layout>(), layout);
   for (const char* cubes :
        {R"({"nodes":[1]})", R"({"nodes":[1,2],"founders":[]})", R"({"nodes":[1,2],"founders":[2,1]})", "[]"})

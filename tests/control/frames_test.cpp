@@ -32,7 +32,10 @@ TEST(Frames, AnEarlierClientIsToldToDropTheVersionThatTheyReplace) {
     stage.start_all();
     stage.clock.sleep(30s);
     const auto open_as_before = [&] { return stage.directory().call("scan.open", {{"name", "a"}}); };
-    stage.ingest("a");
+    auto first = stage.directory().begin_ingest("a", true).value();
+    first.layout.whole = false;
+    EXPECT_TRUE(stage.world.upload(first, small_scan()) &&
+                stage.directory().commit_ingest(first, small_scan()));
     EXPECT_TRUE(open_as_before());
     const auto pending = stage.directory().begin_ingest("a", true).value();
     EXPECT_TRUE(stage.world.upload(pending, film()) && stage.directory().commit_ingest(pending, film()));

@@ -3,6 +3,7 @@
 
 #include "catalog/sides.h"
 #include "sim/stage.h"
+#include "striped.h"
 
 namespace microtome::sim {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Stores a scan as release 0.2 would have.
 catalog::Layout ingest_without_cubes(Stage& stage, const std::string& name, bool sides) {
   auto pending = stage.directory().begin_ingest(name, true).value();
-  pending.layout.initial_nodes.clear();
+  pending.layout = {pending.layout.members};
   if (sides) pending.layout = catalog::keeping_sides(pending.layout).value();
   EXPECT_TRUE(stage.world.upload(pending, small_scan()));
   return stage.directory().commit_ingest(pending, small_scan()).value().layout;
@@ -63,9 +64,27 @@ TEST(Layouts, AVersionWithoutCubesIsRepairedAsItIsAndMovesWhenAsked) {
     EXPECT_EQ(code_of(ask("c")), Code::not_found);
     stage.clock.sleep(70s);
     EXPECT_EQ(ask("a").value().at("done"), true);
-    EXPECT_EQ(layout_of(stage, "a"), stage.ingest("c").layout);
+    EXPECT_EQ(layout_of(stage, "a"), ingest_striped(stage, "c").layout);
     EXPECT_FALSE(layout_of(stage, "b").has_cubes());
     expect_exact_shares(stage, "a");
+  });
+}
+
+TEST(Layouts, OnlyAClientThatKnowsWholeCubesIsGivenThemAndARepairKeepsEitherKind) {
+  play(6, [](Stage& stage) {
+    stage.start_all();
+    EXPECT_FALSE(ingest_striped(stage, "old").layout.whole);
+    EXPECT_FALSE(stage.ingest("old").layout.whole);  // Such a client may have it open.
+    EXPECT_TRUE(stage.ingest("new").layout.whole);
+    stage.world.kill(5);
+    stage.clock.sleep(110s);
+    for (const std::string name : {"old", "new"}) {
+      EXPECT_EQ(layout_of(stage, name).members.size(), 5);
+      EXPECT_EQ(layout_of(stage, name).whole, name == "new");
+      expect_exact_shares(stage, name);
+      const Result<Json> opened_as_before = stage.directory().call("scan.open", {{"name", name}});
+      EXPECT_EQ(opened_as_before.has_value(), name == "old");
+    }
   });
 }
 

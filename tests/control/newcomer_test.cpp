@@ -30,7 +30,8 @@ TEST(RollBack, ANodeWithAnOldRosterLearnsOfNewReplicasFromThoseThatItAsks) {
     stage.world.replace_catalog(backup);
     stage.world.catalog.entries.at(control::key::kPulse).value = "9";  // No controller teaches it first.
     for (NodeId node = 0; node < 6; ++node) stage.world.start(node);
-    EXPECT_TRUE(ask(stage, 0, "scan.open", {{"name", name}}).contains("catalog_unavailable"));
+    EXPECT_TRUE(
+        ask(stage, 0, "scan.open", {{"name", name}, {"format_level", 2}}).contains("catalog_unavailable"));
     stage.clock.sleep(15s);
     EXPECT_EQ(stage.directory().open(name).value().info.version, 2);
   });
@@ -115,12 +116,13 @@ TEST(RollBack, ACrowdOfNewNodesDoesNotPushACommitRecordOutOfSight) {
     ask(stage, 39, "cluster.status", {{"brief", true}});  // It reads the members.
     stage.clock.sleep(1200ms);
     restart_with(stage, backup, all);
-    const auto reply = stage.admin.rpc->call({39, "39"}, "scan.open", {{{"name", name}}}, 10s);
+    const auto reply =
+        stage.admin.rpc->call({39, "39"}, "scan.open", {{{"name", name}, {"format_level", 2}}}, 10s);
     EXPECT_TRUE(reply && reply->fields.contains("catalog_unavailable"));
 
     stage.clock.sleep(60s);
     stage.world.counts.clear();
-    EXPECT_TRUE(ask(stage, 39, "scan.open", {{"name", name}}).contains("record"));
+    EXPECT_TRUE(ask(stage, 39, "scan.open", {{"name", name}, {"format_level", 2}}).contains("record"));
     EXPECT_EQ(stage.world.counts["marker.ranks"], control::kNearWitnesses);
     const Client node(stage.world, {"node", wire::Role::node});
     const auto ranks = node.rpc->call({39, "39"}, "marker.ranks", {{{"names", {name}}}}, 1s);

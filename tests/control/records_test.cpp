@@ -136,7 +136,8 @@ TEST(Roster, ANodeThatHasLostItAsksTheCatalogsMembersAndNotOnlyTheSeeds) {
     stage.world.catalog.entries.at(control::key::kPulse).value = "999";  // No controller teaches it first.
     for (NodeId node = 0; node < 3; ++node) stage.world.start(node);
     for (int look = 0; look < 10; ++look) {
-      const auto reply = stage.admin.rpc->call({0, "0"}, "scan.open", {{{"name", name}}}, 10s);
+      const auto reply =
+          stage.admin.rpc->call({0, "0"}, "scan.open", {{{"name", name}, {"format_level", 2}}}, 10s);
       ASSERT_TRUE(reply) << reply.error().message;
       EXPECT_TRUE(reply->fields.contains("catalog_unavailable"));
       stage.clock.sleep(100ms);

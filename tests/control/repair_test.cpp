@@ -6,6 +6,7 @@
 #include "seeds.h"
 #include "sim/stage.h"
 #include "stored_on.h"
+#include "striped.h"
 
 namespace microtome::sim {
 namespace {
@@ -884,7 +885,7 @@ TEST(Room, SwappedDisksAreSortedOutThoughNeitherNodeCanHoldBothShares) {
 TEST(Room, FullNodesFreeThirdCopiesSoThatHoldersCanBeRefilled) {
   play(4, [](Stage& stage) {
     stage.start_all();
-    auto record = stage.ingest("a");
+    auto record = ingest_striped(stage, "a");  // Whole cubes would be dealt too evenly.
     const auto share = [&](NodeId node) { return share_of(record, record.layout, node).size(); };
     while (share(2) != share(3) + 3) record = stage.ingest("a");
     stage.clock.sleep(100s);  // Until the other versions are freed.

@@ -39,7 +39,7 @@ TEST(Relay, ANodeOpensThroughAnyOfTheMembersNodesAndNotAtTheCatalog) {
     stage.ingest("a");
     stage.world.weather.without_quorum = {7};
     const auto opens = [&] {
-      return stage.admin.rpc->call({7, "7"}, "scan.open", {{{"name", "a"}}}, 10s)
+      return stage.admin.rpc->call({7, "7"}, "scan.open", {{{"name", "a"}, {"format_level", 2}}}, 10s)
           .value()
           .fields.contains("record");
     };

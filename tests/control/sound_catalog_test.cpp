@@ -89,7 +89,7 @@ TEST(SoundCatalog, TwoFrozenReplicasDelayAnOpenByAQuarterOfASecond) {
     stage.ingest(name);
     for (const NodeId node : {order[0], order[1]}) stage.world.machines[node].running->process.pause(10s);
     const Time start = stage.clock.now();
-    EXPECT_TRUE(ask(stage, order[2], "scan.open", {{"name", name}}).contains("record"));
+    EXPECT_TRUE(ask(stage, order[2], "scan.open", {{"name", name}, {"format_level", 2}}).contains("record"));
     EXPECT_LT(stage.clock.now() - start, 350ms);
   });
 }

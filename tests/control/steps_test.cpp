@@ -14,10 +14,10 @@ const geometry::Shape kShape{.dims = {400, 400, 200}, .levels = 3};
 
 std::uint32_t rack_of(NodeId node, std::uint32_t racks) { return racks == 0 ? 0 : 1 + (node % racks); }
 
-Layout fresh(NodeId nodes, std::uint32_t racks, std::size_t copies) {
+Layout fresh(NodeId nodes, std::uint32_t racks, std::size_t copies, bool whole = false) {
   std::vector<Layout::Member> members;
   for (NodeId node = 0; node < nodes; ++node) members.push_back({node, rack_of(node, racks)});
-  return founded_on(members, copies);
+  return founded_on(members, copies, whole);
 }
 
 using Copies = std::set<std::pair<NodeId, ExtentId>>;
@@ -54,11 +54,15 @@ std::map<NodeId, double> loads(const Layout& layout) {
   return loads;
 }
 
-TEST(Steps, EachMovesOnlyTheCopiesThatItMust) {
+// The parameter says whether cubes are whole.
+using StepsOfCubes = testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(, StepsOfCubes, testing::Bool());
+
+TEST_P(StepsOfCubes, EachMovesOnlyTheCopiesThatItMust) {
   for (const std::uint32_t racks : {0, 1, 2, 3, 5}) {
     for (const std::size_t copies : {2, 3}) {
       SCOPED_TRACE(fmt::format("{} racks, {} copies", racks, copies));
-      Layout layout = fresh(15, racks, copies);
+      Layout layout = fresh(15, racks, copies, GetParam());
       for (const NodeId node : {7, 3}) {
         Layout before = layout;
         remove_nodes(layout, std::array{node}, std::array<NodeId, 2>{1, 2});
@@ -75,10 +79,10 @@ TEST(Steps, EachMovesOnlyTheCopiesThatItMust) {
   }
 }
 
-TEST(Steps, KeepTheNodesEvenlyLoaded) {
+TEST_P(StepsOfCubes, KeepTheNodesEvenlyLoaded) {
   for (const std::uint32_t racks : {0, 1, 3, 5}) {
     for (const std::size_t copies : {2, 3}) {
-      Layout layout = fresh(15, racks, copies);
+      Layout layout = fresh(15, racks, copies, GetParam());
       for (NodeId node = 15; node < 18; ++node)
         add_nodes(layout, std::array{Layout::Member{node, rack_of(node, racks)}}, true);
       remove_nodes(layout, std::array<NodeId, 3>{0, 1, 2}, {});
@@ -88,8 +92,8 @@ TEST(Steps, KeepTheNodesEvenlyLoaded) {
   }
 }
 
-TEST(Steps, AHandOverMovesTheExtentsOfOneDiskToTheWholeCell) {
-  const Layout before = fresh(15, 5, 2);
+TEST_P(StepsOfCubes, AHandOverMovesTheExtentsOfOneDiskToTheWholeCell) {
+  const Layout before = fresh(15, 5, 2, GetParam());
   Layout layout = before;
   const Layout::DiskSet disk{8, 0b100, 4};
   hand_over(layout, 4, disk, {});
@@ -121,12 +125,12 @@ void change_at_random(Layout& layout, std::uint32_t racks, std::uint64_t& random
 }
 
 // Stored data was placed by this rule, so the digest must never change.
-TEST(Steps, RandomHistoriesKeepCopiesApartAndTheRuleIsFixed) {
+TEST_P(StepsOfCubes, RandomHistoriesKeepCopiesApartAndTheRuleIsFixed) {
   const geometry::Shape shape{.dims = {250, 250, 130}, .levels = 2};
   std::uint64_t digest = 0;
   for (std::uint64_t seed = 0, random = 1; seed < 120; ++seed) {
     const auto racks = static_cast<std::uint32_t>(seed % 5);
-    Layout layout = fresh(std::array<NodeId, 4>{2, 4, 9, 50}.at(seed % 4), racks, 2);
+    Layout layout = fresh(std::array<NodeId, 4>{2, 4, 9, 50}.at(seed % 4), racks, 2, GetParam());
     for (int change = 0; change < 30; ++change) {
       const Placement before(layout, seed, shape);
       change_at_random(layout, racks, random);
@@ -154,7 +158,7 @@ TEST(Steps, RandomHistoriesKeepCopiesApartAndTheRuleIsFixed) {
       ASSERT_EQ(before.moved_in(placement), moved);
     }
   }
-  EXPECT_EQ(digest, 11738772457605618386U);
+  EXPECT_EQ(digest, GetParam() ? 957962699103510582U : 11738772457605618386U);
 }
 
 TEST(Steps, AreStoredAsDocumented) {

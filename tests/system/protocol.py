@@ -66,7 +66,7 @@ def give_earlier_name(cluster, name, new_name):
 
 
 def record_of(cluster, name, node=0):
-    return call(cluster, node, "scan.open", {"name": name})["record"]
+    return call(cluster, node, "scan.open", {"name": name, "format_level": 2})["record"]
 
 
 def ask(number, operation, name, nonce, info, plane, extents):

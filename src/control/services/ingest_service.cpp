@@ -162,7 +162,7 @@ using catalog::name_taken;
 // The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.
 Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, Surveys& surveys,
                                                         const Settings& settings, Pending pending,
-                                                        const catalog::IngestPlan& plan) {
+                                                        const catalog::IngestPlan& plan, bool whole) {
   const std::string name = pending.name;
   // This node may not have heard of the change yet.
   if (settings.copies != context.view.get()->settings.copies) context.view.heed_catalog(settings, false);
@@ -185,12 +185,14 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
   // A drain either sees this ingest or is seen by it.
   const auto membership = MT_TRY(read_row<NodeId>(context.kv, key::kMembership));
   const std::uint64_t nonce = context.runtime.random();
-  const catalog::PendingIngest ingest{.name = name,
-                                      .nonce = nonce,
-                                      .layout = MT_TRY(choose_layout(context, surveys, membership.modified,
-                                                                     catalog::version_id(name, nonce))),
-                                      .base = pending.base,
-                                      .is_draft = plan.shares > 1 && !plan.key.empty()};
+  catalog::PendingIngest ingest{.name = name,
+                                .nonce = nonce,
+                                .layout = MT_TRY(choose_layout(context, surveys, membership.modified,
+                                                               catalog::version_id(name, nonce))),
+                                .base = pending.base,
+                                .is_draft = plan.shares > 1 && !plan.key.empty()};
+  // A client of release 0.7 may have the name's last version open, and must be able to follow it.
+  ingest.layout.whole = whole && (commit.record ? commit.record->layout.whole : commit.version == 0);
   pending.nonce = ingest.nonce;
   pending.nodes = nodes_of(ingest.layout);
   pending.renewed_ms = context.view.clock().unix_ms(context.runtime);
@@ -223,7 +225,9 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& conte
                         .bytes = plan.bytes};
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
     const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
-    if (auto ingest = MT_TRY(try_begin(context, *surveys, settings, pending, plan))) {
+    // A client of release 0.7 knows only striped cubes.
+    const bool whole = settings.formats.written >= 2 && in.value("format_level", 1) >= 2;
+    if (auto ingest = MT_TRY(try_begin(context, *surveys, settings, pending, plan, whole))) {
       ingest->format_level = settings.formats.written;
       return Json{{"ingest", *ingest}};
     }

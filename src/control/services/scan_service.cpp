@@ -29,13 +29,13 @@ constexpr Duration kLocateTime = 5s;
 constexpr std::uint64_t kReadsPerNode = 16;   // For each copy. A busy disk serves them well within that time.
 constexpr Duration kSharingPatience = 300ms;  // The most that an open waits for another of the same name.
 
-bool reads_frames(const Json& request) { return request.value("format_level", 1) >= 2; }
+bool reads_level_2(const Json& request) { return request.value("format_level", 1) >= 2; }
 
 // An earlier client would take a frame's size for the scan's. It must still see the name, or a backup would
 // take the scan for removed.
 Json listed(const catalog::ScanRecord& record, const Json& request) {
   Json scan = description_of(record);
-  if (record.info.volume.frames() == 1 || reads_frames(request)) return scan;
+  if (record.info.volume.frames() == 1 || reads_level_2(request)) return scan;
   scan["dims"] = Dims{};
   scan["doubts"].push_back(catalog::frames_need_client(Code::invalid, record.info).error().message);
   return scan;
@@ -73,9 +73,13 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
                 dump(name));
   // A client of release 0.7 that has an earlier version open drops it only after `not_found`.
-  if (record.info.volume.frames() > 1 && !reads_frames(in))
+  if (record.info.volume.frames() > 1 && !reads_level_2(in))
     return catalog::frames_need_client(record.info.version > 1 ? Code::not_found : Code::invalid,
                                        record.info);
+  if (record.layout.whole && !reads_level_2(in))
+    return fail(Code::invalid,
+                "version {} of {} was stored by release 0.8 or later, and needs a client of such a release",
+                record.info.version, dump(name));
   // The client asks this node for the roster next.
   const auto view = context.view.get();
   const auto known = [&](const auto& member) { return view->members.contains(member.node); };
