@@ -30,7 +30,7 @@ TOKENS = 500
 SECONDS = 10
 WARM_UP_S = 15  # All open their scans at once, which can take a small cluster over 10 s.
 LISTING_S = 120
-PIXEL = {"type": "slice", "pane": 4, "tiles": 2, "origin": [5, 5, 5], "u": [1, 0, 0], "v": [0, 1, 0]}
+PIXEL = {"type": "slice", "pane": 4, "tiles": 3, "origin": [5, 5, 5], "u": [1, 0, 0], "v": [0, 1, 0]}
 
 
 def frame(**message: object) -> bytes:

@@ -8,6 +8,7 @@
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
+#include "base/cube_name.h"
 #include "geometry/piece.h"
 #include "reference/phantom.h"
 #include "reference/reference.h"
@@ -99,13 +100,13 @@ void add_tiles(const Cut& cut, ByteView pool, Canvas& canvas, Tally& tally) {
   add_time(tally.merge_ns, [&] { MT_CHECK(merge_tiles(canvas, tiles.view()) && canvas.finish()); });
 }
 
-void add_pieces(const Cut& cut, std::uint32_t side, ByteView pool, Canvas& canvas, Tally& tally) {
+void add_pieces(const Cut& cut, ByteView pool, Canvas& canvas, Tally& tally) {
   if (!has_pieces(cut.plane())) return add_tiles(cut, pool, canvas, tally);
   static Bytes pieces;
   pieces.clear();
   std::vector<std::pair<Box, std::size_t>> ends;
   add_time(tally.cut_ns, [&] {
-    for (const CrossedCube& crossed : crossed_cubes(cut.plane(), side)) {
+    for (const CrossedCube& crossed : crossed_cubes(cut.plane(), cut.division())) {
       const Cells cells = Cells::all(crossed.cube);
       const auto views = views_of(crossed_extents(cut.plane(), crossed.cube, cells), pool);
       MT_CHECK(cut_piece(cut.plane(), crossed.cube, cells, views, pieces));
@@ -117,8 +118,8 @@ void add_pieces(const Cut& cut, std::uint32_t side, ByteView pool, Canvas& canva
   tally.bytes += static_cast<double>(pieces.size() + (ends.size() * sizeof(TileHeader)));
   add_time(tally.merge_ns, [&] {
     for (std::size_t start = 0; const auto& [cube, end] : ends) {
-      Cells owed = Cells::all(cube);
-      MT_CHECK(canvas.merge_piece(cube, pieces.view().subspan(start, end - start), owed));
+      const ExtentId name = cube_from(cut.plane().grid.id(cube.start));
+      MT_CHECK(canvas.merge(name, pieces.view().subspan(start, end - start)));
       start = end;
     }
     MT_CHECK(canvas.finish());
@@ -129,7 +130,7 @@ void add_pieces(const Cut& cut, std::uint32_t side, ByteView pool, Canvas& canva
 // Without `turn`'s vectors, the planes have random orientations.
 void compare_cuts(std::string_view view, const std::optional<std::array<Vec3, 2>>& turn, const Shape& shape,
                   const Vec3& spacing, ByteView pool) {
-  constexpr std::array kSides{1U, 2U, 4U, kMaxCubeSide};
+  constexpr std::array kSides = std::to_array<std::uint8_t>({1, 2, 4, kMaxCubeSide});
   std::mt19937 random(1);
   std::uniform_real_distribution<double> middle(0.3, 0.7);
   double raw = 0;
@@ -154,8 +155,9 @@ void compare_cuts(std::string_view view, const std::optional<std::array<Vec3, 2>
     raw += static_cast<double>(canvas.inside_pixels() * voxel_bytes(shape.type));
     for (std::size_t index = 0; index < kSides.size(); ++index) {
       std::ranges::fill(images[1], std::byte{2});
-      Canvas other(cut, images[1]);
-      add_pieces(cut, kSides.at(index), pool, other, pieces.at(index));
+      const Cut divided = cut.divided({kSides.at(index)});
+      Canvas other(divided, images[1]);
+      add_pieces(divided, pool, other, pieces.at(index));
       MT_CHECK(images[0] == images[1]);
     }
   }

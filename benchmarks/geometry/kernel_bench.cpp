@@ -13,6 +13,7 @@
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/lattice.h"
+#include "base/cube_name.h"
 #include "geometry/piece.h"
 #include "geometry/reformat.h"
 #include "reference/phantom.h"
@@ -248,17 +249,17 @@ void run_pieces(const Case& test, const SliceRequest& request, const Pool& pool,
   const Cut own = Cut::make(shape, request).value();
   if (!has_pieces(own.plane())) return;
   std::vector<CrossedCube> cubes;
-  add_time(totals.plan_ns, [&] { cubes = crossed_cubes(own.plane(), kMaxCubeSide); });
+  add_time(totals.plan_ns, [&] { cubes = crossed_cubes(own.plane(), {kMaxCubeSide}); });
   std::optional<Canvas> canvas;
-  add_time(totals.merge_ns, [&] { canvas.emplace(own, image.first(own.image_bytes())); });
+  add_time(totals.merge_ns, [&] { canvas.emplace(own.divided({kMaxCubeSide}), image.first(own.image_bytes())); });
   thread_local Bytes piece;
   for (const CrossedCube& crossed : cubes) {
-    Cells owed = Cells::all(crossed.cube);
+    const ExtentId name = cube_from(own.plane().grid.id(crossed.cube.start));
     std::optional<Cut> cut;
     std::vector<ExtentId> extents;
     add_time(totals.plan_ns, [&] {
       cut = Cut::make(shape, request).value();
-      extents = crossed_extents(cut->plane(), crossed.cube, owed);
+      extents = crossed_extents(cut->plane(), crossed.cube, Cells::all(crossed.cube));
     });
     std::vector<ExtentView> views;
     for (const ExtentId extent : extents) views.push_back({extent, pool[random() % pool.size()]});
@@ -267,7 +268,7 @@ void run_pieces(const Case& test, const SliceRequest& request, const Pool& pool,
       add_time(totals.cut_ns, [&] { MT_CHECK(cut_piece(cut->plane(), crossed.cube, cells, views, piece)); });
       piece.spare(64);
       totals.tile_bytes += static_cast<double>(piece.size());
-      add_time(totals.merge_ns, [&] { MT_CHECK(canvas->merge_piece(crossed.cube, piece.view(), owed)); });
+      add_time(totals.merge_ns, [&] { MT_CHECK(canvas->merge(name, piece.view())); });
     }
     totals.extents += static_cast<double>(extents.size());
   }

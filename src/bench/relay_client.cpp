@@ -62,7 +62,7 @@ struct Pending {
   Result<> take(const Json& fields, ByteView payload, ops::ImagePool& images) {
     ByteReader in(payload);
     if (fields.contains("cut_bytes")) {
-      const geometry::Cut& made = cut.emplace(MT_TRY(geometry::decode_cut(in.take(fields.at("cut_bytes")))));
+      const geometry::Cut& made = cut.emplace(MT_TRY(geometry::decode_divided_cut(in.take(fields.at("cut_bytes")))));
       const auto image = MT_TRY(images.take(made.image_bytes()));
       slice = {.scan = std::make_shared<ScanInfo>(ScanInfo{.name = name, .version = fields.at("version")}),
                .width = request.width,
@@ -70,11 +70,12 @@ struct Pending {
                .level = made.level(),
                .pixels = {image.get(), made.image_bytes()},
                .storage = image};
+      slice.stats.extents = made.plan().size();
       canvas.emplace(made, slice.pixels);
     }
     if (!canvas) return fail(Code::damaged, "tiles came before their cut");
     slice.stats.wire_bytes += payload.size();
-    slice.stats.extents += MT_TRY(geometry::merge_tiles(*canvas, in.rest()));
+    MT_TRY(geometry::merge_tiles(*canvas, in.rest()));
     if (!fields.at("last").get<bool>()) return {};
     MT_TRY(canvas->finish());
     slice.stats.inside_pixels = canvas->inside_pixels();

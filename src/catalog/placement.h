@@ -34,6 +34,12 @@ class Placement {
     const std::vector<Holders> all = table_->holders(version_, extents, side);
     for (std::size_t k = 0; k < extents.size(); ++k) visit(all[k], extents[k]);
   }
+  // In extents, as geometry::Division takes it. 0 if the layout has no cubes.
+  [[nodiscard]] std::uint32_t cube_side() const { return cubes_ ? cubes_->side() : 0; }
+  // How many of the extent's holders, from the first on, hold all of its cube.
+  [[nodiscard]] std::size_t whole_copies(ExtentId extent) const {
+    return cubes_ ? cubes_->whole_copies(cubes_->cube(extent)) : 0;
+  }
   // The members that may hold something, in rising order.
   [[nodiscard]] const std::vector<NodeId>& nodes() const { return nodes_; }
   // An estimate, but a share of 0 is exact. `some` are in rising order, here and below.

@@ -21,6 +21,7 @@ class CongestionWindow {
       : most_(most), least_(least), queue_(queue), size_(std::min(most, kFirstSize)) {}
 
   [[nodiscard]] std::size_t most() const { return most_; }
+  [[nodiscard]] std::size_t size() const { return size_; }
   // Waiting for a quarter of the window keeps asks large. The least window waits for all, in case it has
   // shrunk only because the round trip has grown.
   [[nodiscard]] bool has_room() const { return out_ <= (size_ > kLeastSize ? size_ / 4 * 3 : 0); }

@@ -15,10 +15,12 @@ namespace microtome::flow {
 
 using JobId = std::uint64_t;
 
-// Where an extent can be had.
+// Where an extent can be had, or a cube of them.
 struct Route {
   Holders holders{};
   std::uint32_t unit = 0;  // When load is steered to second holders, the extents of one unit move together.
+  std::uint16_t cube_extents = 0;  // About how many it stands for, if it is a cube.
+  bool striped = false;            // Only the first holder has all of that cube.
 };
 
 struct Stats {
@@ -44,10 +46,13 @@ class Job {
  public:
   virtual ~Job() = default;
 
-  // The extents to visit, each once. Called once, after `plan`, and early if the job has to wait.
+  // The extents to visit, each once, or cubes that stand for them. Called once, after `plan`, and early if the job has to wait.
   virtual std::vector<ExtentId> split() = 0;
   [[nodiscard]] virtual std::vector<Route> route(std::span<const ExtentId> extents) const = 0;
-  // At most once for each extent. At least 64 readable bytes follow the answer.
+  // Those of a cube's extents that no piece has brought yet.
+  virtual std::vector<ExtentId> extents_of(ExtentId /*cube*/) { return {}; }
+  // At most once for each extent, and for each piece of a cube. A piece may overlap others, and tiles. At least
+  // 64 readable bytes follow the answer.
   virtual Result<> merge(ExtentId extent, ByteView answer) = 0;
   // Exactly once. Success means that every needed extent was merged.
   virtual void finish(Result<> outcome) = 0;
@@ -70,6 +75,11 @@ class Job {
   virtual void on_stuck() {}
 
   wire::Order order;
+  // What an ask that names cubes has in place of the order's own.
+  struct {
+    std::string operation;
+    std::string parameters;
+  } for_cubes;
   std::string user;  // Users get equal shares of the runtime. Only a gateway has more than one.
   Deadline deadline;
   std::shared_ptr<Pacer> pacer;  // Its viewer's. The jobs that have none share one.

@@ -23,6 +23,10 @@ class PhaseTimer {
   // The job's last step of planning began at `now`. That step and merging are the only times that come from
   // the real clock, also in a simulation.
   void on_planned(std::size_t extents, Time now, Duration spent);
+  // So many extents have been added to the job's list, in place of the cube at that index.
+  void on_broken_up(std::uint32_t cube, std::size_t extents) {
+    first_asked_.resize(first_asked_.size() + extents, NodeId{first_asked_[cube]});
+  }
   // `extents` are indexes into the job's list.
   AskTimer on_sent(NodeId node, std::span<const std::uint32_t> extents, Time now);
   // A frame came while the job still lacked extents.

@@ -32,6 +32,7 @@ void Gather::search(Run& run) {
     if (!peer.in_reach() || tokens.empty()) continue;
     Ask& ask = open_ask(run, peer, wire::Ask::Mode::must_answer);
     ask.tokens = std::move(tokens);
+    ask.size = ask.tokens.size();
     ask.cost = 0;
     ask.searches = ask.hedged = true;
     peer.bystander |= std::ranges::count(run.job->nodes(), node) == 0;

@@ -49,6 +49,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
     : salt_(salt), team_(std::move(team)) {
   MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
   for (std::size_t index = 0; index < extents.size(); ++index) {
+    if (tokens[index].cube) continue;
     const Holders& holders = tokens[index].holders;
     const std::uint64_t key = key_of(holders);
     ++piles_.try_emplace(key, key, holders).first->second.lots[lot_of(extents[index], holders)].extents;
@@ -56,7 +57,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
   std::vector<Pile*> piles;
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
-  share_room(extents.size(), teams);
+  share_room(std::ranges::count_if(tokens, [](const Token& token) { return !token.cube; }), teams);
 
   for (Pile* pile : piles) {
     for (const NodeId holder : pile->holders) {
@@ -211,14 +212,16 @@ void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t po
   found->second = {std::min(kMaxCredit, found->second.credit + (crowded ? part : -part)), now};
 }
 
-std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                   std::span<const Token> tokens, Time now) {
+bool Spread::is_hot(const Job& job, Time now) {
   const auto found = may_spread(job) ? hot_.find(job.order.nonce) : hot_.end();
-  if (found == hot_.end() || job.stats.extents == 0) return nullptr;
-  if (found->second.credit <= 0 || now - found->second.used_at > kLongestRest) {
-    hot_.erase(found);
-    return nullptr;
-  }
+  if (found == hot_.end() || job.stats.extents == 0) return false;
+  if (found->second.credit > 0 && now - found->second.used_at <= kLongestRest) return true;
+  hot_.erase(found);
+  return false;
+}
+
+std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const ExtentId> extents,
+                                   std::span<const Token> tokens) {
   // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
   // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
   const std::size_t teams = teams_for(job.stats.extents);

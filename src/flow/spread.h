@@ -82,9 +82,10 @@ class Spread {
   // A caching node has ended an ask for so many of the job's extents.
   void on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
 
-  // Null unless the job's version is hot.
+  [[nodiscard]] bool is_hot(const Job& job, Time now);
+  // For a job whose version is. Its cubes are left out.
   [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                           std::span<const Token> tokens, Time now);
+                                           std::span<const Token> tokens);
 
  private:
   struct Heat {

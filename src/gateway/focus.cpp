@@ -1,6 +1,7 @@
 #include "gateway/focus.h"
 
-#include "geometry/cut.h"
+#include "base/cube_name.h"
+#include "geometry/cut_code.h"
 #include "geometry/lattice.h"
 
 namespace microtome::gateway {
@@ -12,13 +13,15 @@ ops::Tiles nearest_first(const ops::Tiles& tiles, const ScanInfo& scan, std::uin
   const std::uint32_t per_frame = geometry::extent_count(shape) / shape.frames();
   const auto lattice = geometry::Lattice::of(scan.volume);
   const Vec3 factors = level_factors(scan, level);
-  const auto distance = [&](ExtentId extent) {
+  const auto cut = geometry::decode_divided_cut(bytes_of(tiles.cut));  // Unless it is a reformat's.
+  const auto distance = [&](ExtentId name) {
     constexpr double kFar = 1e9;  // Beyond any scan. A larger focus could overflow.
-    const Dims cell = grid.cell(extent % per_frame);
+    const Dims cell = grid.cell(first_extent(name) % per_frame);
+    const Dims cells = names_cube(name) && cut ? cut->division().cube_at(grid, cell).size : Dims{1, 1, 1};
     Vec3 offset{};
     for (std::size_t axis = 0; axis < 3; ++axis)
       offset[axis] =
-          ((cell[axis] + 0.5) * geometry::kExtentStep * factors[axis]) - std::clamp(focus[axis], -kFar, kFar);
+          ((cell[axis] + (0.5 * cells[axis])) * geometry::kExtentStep * factors[axis]) - std::clamp(focus[axis], -kFar, kFar);
     return geometry::length(lattice.step_mm(offset));
   };
 

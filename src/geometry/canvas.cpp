@@ -3,9 +3,11 @@
 #include <functional>
 #include <numeric>
 
+#include "base/cube_name.h"
 #include "base/result.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
+#include "geometry/ledger.h"
 #include "geometry/partials.h"
 #include "geometry/patch.h"
 #include "geometry/piece.h"
@@ -29,8 +31,9 @@ std::int32_t next_change(std::span<const std::int32_t> changes, std::size_t at) 
 
 class Canvas::Painter {
  public:
-  Painter(const Plane& plane, std::span<std::byte> image)
-      : plane_(plane), image_{image, voxel_bytes(plane.type), voxel_bytes(plane.type) * plane.width} {
+  Painter(const Plane& plane, Division division, std::span<std::byte> image)
+      : plane_(plane), image_{image, voxel_bytes(plane.type), voxel_bytes(plane.type) * plane.width},
+        ledger_(plane.grid, division) {
     if (plane.slab == SlabMode::none) return;
     spans_.rows = plane.height;
     std::fill_n(spans_.begin.reserve(plane.height), plane.height, 0);
@@ -39,10 +42,11 @@ class Canvas::Painter {
   }
 
   Result<> begin_merge(ExtentId extent, ByteView tile) {
+    if (names_cube(extent)) return merge_piece(extent, tile);
     auto& [shape, words] = *arriving_;
     shape.find(plane_, extent);
     work_ += shape.work;
-    if (shape.form == TileForm::extent) return begin_extent(shape, tile);
+    if (shape.form == TileForm::extent) return begin_extent(extent, shape, tile);
     const ByteView code(tile.data(), tile.size() + kTileSlackBytes);
     std::size_t used = 0;
     if (shape.form == TileForm::values) {
@@ -51,14 +55,15 @@ class Canvas::Painter {
     }
     if (shape.form == TileForm::partials) used = slab_.add_code(shape.spans, code, tile.size());
     if (used != tile.size()) return fail(Code::damaged, "the tile of extent {} is malformed", extent);
-    samples_ += shape.samples;
+    if (MT_TRY(ledger_.strike(extent, tile))) samples_ += shape.samples;
     work_ += shape.samples;
     if (shape.form == TileForm::values) advance();
     return {};
   }
 
-  Result<> merge_piece(const Box& cube, ByteView piece, Cells& owed) {
+  Result<> merge_piece(ExtentId name, ByteView piece) {
     if (!has_pieces(plane_)) return fail(Code::damaged, "a piece came for a request that has only tiles");
+    auto& [cube, owed] = *MT_TRY(ledger_.find(name));
     ByteReader reader(piece);
     boxes_.clear();
     const Cells cells = MT_TRY(Cells::get(reader, cube, &boxes_));
@@ -116,9 +121,10 @@ class Canvas::Painter {
     Bytes blob{};
   };
 
-  Result<> begin_extent(const TileShape& shape, ByteView blob) {
+  Result<> begin_extent(ExtentId extent, const TileShape& shape, ByteView blob) {
     Whole whole{shape.cell, plane_.planes_in(shape.region)};
-    if (cut_whole(whole, MT_TRY(decode_extent(plane_.type, blob)).data())) return {};
+    const ByteView voxels = MT_TRY(decode_extent(plane_.type, blob));
+    if (!MT_TRY(ledger_.strike(extent, blob)) || cut_whole(whole, voxels.data())) return {};
     whole.blob = copy_tile(blob);
     put_off_.push_back(std::move(whole));
     return {};
@@ -219,6 +225,7 @@ class Canvas::Painter {
 
   const Plane plane_;
   const Image image_;
+  Ledger ledger_;
   const Filler filler_{image_, plane_.fill};
   std::uint64_t samples_ = 0;
   std::uint64_t inside_samples_ = 0;  // These two are of the rows that are finished.
@@ -252,7 +259,7 @@ std::size_t Cut::partial_bytes() const {
 
 Canvas::Canvas(const Cut& cut, std::span<std::byte> image) {
   MT_CHECK(image.size() == cut.image_bytes());
-  painter_ = std::make_unique<Painter>(cut.plane(), image);
+  painter_ = std::make_unique<Painter>(cut.plane(), cut.division(), image);
 }
 
 Canvas::Canvas(Canvas&&) noexcept = default;
@@ -266,9 +273,6 @@ Result<> Canvas::merge(ExtentId extent, ByteView tile) {
 }
 
 Result<> Canvas::begin_merge(ExtentId extent, ByteView tile) { return painter_->begin_merge(extent, tile); }
-Result<> Canvas::merge_piece(const Box& cube, ByteView piece, Cells& owed) {
-  return painter_->merge_piece(cube, piece, owed);
-}
 bool Canvas::behind() const { return painter_->behind(); }
 bool Canvas::step() { return painter_->step(); }
 Work Canvas::work() const { return painter_->work(); }

@@ -18,16 +18,6 @@ bool fits(const Box& box, const Dims& size) {
 
 }  // namespace
 
-Box cube_of(const Grid& grid, std::uint32_t side, ExtentId extent) {
-  MT_CHECK(grid.holds(extent) && side >= 1 && side <= kMaxCubeSide);
-  Box cube{.start = grid.cell(extent)};
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    cube.start[axis] -= cube.start[axis] % side;
-    cube.size[axis] = std::min(side, grid.counts[axis] - cube.start[axis]);
-  }
-  return cube;
-}
-
 Cells::Cells(const Box& box) {
   MT_CHECK(fits(box, {kMaxCubeSide, kMaxCubeSide, kMaxCubeSide}));
   flip(box);

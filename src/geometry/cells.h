@@ -8,14 +8,19 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "geometry/grid.h"
+#include "geometry/division.h"
 
 namespace microtome::geometry {
 
-inline constexpr std::uint32_t kMaxCubeSide = 12;  // In cells.
+// A cell of the grid, counted from the cube's first.
+inline Dims local_cell(const Box& cube, const Dims& cell) {
+  return {cell[0] - cube.start[0], cell[1] - cube.start[1], cell[2] - cube.start[2]};
+}
 
-// The cells of the cube that holds an extent of the grid, if the grid is divided into cubes of that side.
-Box cube_of(const Grid& grid, std::uint32_t side, ExtentId extent);
+inline bool is_in(const Box& cube, const Dims& cell) {
+  const Dims local = local_cell(cube, cell);
+  return local[0] < cube.size[0] && local[1] < cube.size[1] && local[2] < cube.size[2];
+}
 
 // Coordinates count from the cube's first cell.
 class Cells {
@@ -26,6 +31,13 @@ class Cells {
 
   [[nodiscard]] bool empty() const { return *this == Cells(); }
   [[nodiscard]] bool has(const Dims& cell) const { return (row(cell[1], cell[2]) >> cell[0] & 1) != 0; }
+  void add(const Dims& cell) { rows_[cell[1] + (kMaxCubeSide * cell[2])] |= 1U << cell[0]; }
+  // Removes the cell, and returns whether it was there.
+  bool take(const Dims& cell) {
+    const bool had = has(cell);
+    rows_[cell[1] + (kMaxCubeSide * cell[2])] &= ~(1U << cell[0]);
+    return had;
+  }
   bool operator==(const Cells&) const = default;
   Cells& operator|=(const Cells& other);
   Cells& operator&=(const Cells& other);

@@ -10,7 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
-#include "geometry/grid.h"
+#include "geometry/division.h"
 #include "geometry/plan.h"
 #include "geometry/plane.h"
 #include "geometry/work.h"
@@ -24,10 +24,10 @@ struct ExtentView {
   const std::byte* voxels = nullptr;
 };
 
-// Precedes each tile's bytes.
+// Precedes the bytes of each tile or piece.
 struct TileHeader {
-  ExtentId extent = 0;
-  std::uint32_t bytes = 0;  // At most kMaxBlobBytes.
+  ExtentId extent = 0;      // Or a cube's name.
+  std::uint32_t bytes = 0;  // For a tile, at most kMaxBlobBytes.
 };
 
 // Cutting stops after the tile that reaches either of these.
@@ -42,7 +42,6 @@ struct Progress {
 };
 
 class Canvas;
-class Cells;
 
 // A checked request, fixed to one level of one shape. Immutable and cheap to make.
 class Cut {
@@ -53,7 +52,11 @@ class Cut {
   // Both arguments may be untrusted. Fails as `invalid`, with the reason.
   static Result<Cut> make(const Shape& shape, const SliceRequest& request);
 
+  // The same, for a canvas that also takes pieces of those cubes.
+  [[nodiscard]] Cut divided(Division division) const { return Cut(plane_, division); }
+
   [[nodiscard]] const Plane& plane() const { return plane_; }
+  [[nodiscard]] Division division() const { return division_; }
   [[nodiscard]] VoxelType type() const { return plane_.type; }
   [[nodiscard]] std::uint32_t level() const;
   [[nodiscard]] std::size_t image_bytes() const;
@@ -82,12 +85,14 @@ class Cut {
   Progress cut_tiles(std::span<ExtentView> extents, Allowance allowance, Bytes& out) const;
 
  private:
-  explicit Cut(const Plane& plane) : plane_(plane) {}
+  explicit Cut(const Plane& plane, Division division = {}) : plane_(plane), division_(division) {}
 
   Plane plane_;
+  Division division_;
 };
 
-// Builds one slice from tiles and pieces, which come in any order and have each cell once. Not thread-safe.
+// Builds one slice from tiles and pieces, which come in any order. Unless the cut is divided, each tile comes
+// once. Not thread-safe.
 class Canvas {
  public:
   // `image` is cut.image_bytes() long, with any content. Both must outlive the canvas.
@@ -96,14 +101,11 @@ class Canvas {
   Canvas& operator=(Canvas&&) noexcept;
   ~Canvas();
 
-  // At least 64 readable bytes follow `tile`. A malformed tile fails as `damaged`, and changes nothing.
+  // Takes an extent's tile, or a piece of a cube. At least 64 readable bytes follow it. A malformed one fails
+  // as `damaged`, and changes nothing.
   Result<> merge(ExtentId extent, ByteView tile);
   // The same, but it leaves what would take more than kStepWork to `step`.
   Result<> begin_merge(ExtentId extent, ByteView tile);
-  // Merges what cut_piece made, and takes its cells out of `owed`. Those that are not in it count as merged
-  // before. At least 64 readable bytes follow `piece`. A malformed one fails as `damaged`, and changes
-  // nothing.
-  Result<> merge_piece(const Box& cube, ByteView piece, Cells& owed);
   // Whether some merge has been begun and not ended.
   [[nodiscard]] bool behind() const;
   // Does about kStepWork of those merges or, if there are none, of `finish`. Returns whether that is done

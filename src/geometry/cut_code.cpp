@@ -1,6 +1,7 @@
 #include "geometry/cut_code.h"
 
 #include "base/result.h"
+#include "geometry/piece.h"
 
 namespace microtome::geometry {
 namespace {
@@ -50,6 +51,22 @@ Result<Cut> decode_cut(ByteView code) {
     return fail(Code::invalid, "the slice's parameters are malformed");
   MT_TRY(check_all_read(in));
   return Cut::make(shape, request);
+}
+
+Bytes encode_divided_cut(Division division, ByteView code) {
+  Bytes out;
+  out.put(division);
+  out.append(code);
+  return out;
+}
+
+Result<Cut> decode_divided_cut(ByteView code) {
+  ByteReader in(code);
+  const auto division = in.get<Division>();
+  const Cut cut = MT_TRY(decode_cut(in.rest()));
+  if (division.side != 0 && !fits(cut.plane(), division))
+    return fail(Code::invalid, "the slice cannot be cut by such cubes");
+  return cut.divided(division);
 }
 
 }  // namespace microtome::geometry

@@ -21,9 +21,10 @@ double cell_shadow(const Plane& plane) {
   return std::max(across(plane.column), across(plane.row));
 }
 
-Dims local_cell(const Box& cube, const Dims& cell) {
-  return {cell[0] - cube.start[0], cell[1] - cube.start[1], cell[2] - cube.start[2]};
-}
+// A column of extents has this many pixels for each of its 32 x 32 voxels.
+double magnification(const Plane& plane) { return 1 / (plane.pixel_area * std::abs(plane.depth.slope[plane.up])); }
+
+constexpr auto kByCells = [](std::size_t /*axis*/, std::uint32_t cell) { return cell + 1; };
 
 // Where the plane crosses a column of cells, or of cubes.
 struct Crossing {
@@ -33,9 +34,10 @@ struct Crossing {
   std::int64_t high = 0;
 };
 
-// Visits the columns of `side` x `side` cells that the plane may cross within a box, going along `a` first.
-template <class Visit>
-void for_each_crossing(const Plane& plane, const Box& box, std::uint32_t side, std::size_t a,
+// Visits the columns that the plane may cross within a box, going along `a` first. `next` gives the cell at
+// which the next column starts.
+template <class Next, class Visit>
+void for_each_crossing(const Plane& plane, const Box& box, const Next& next, std::size_t a,
                        const Visit& visit) {
   const std::size_t c = plane.up;
   const std::size_t b = 3 - a - c;
@@ -45,17 +47,17 @@ void for_each_crossing(const Plane& plane, const Box& box, std::uint32_t side, s
                       -plane.depth.slope[2] / plane.depth.slope[c]};
   const auto rise = [&](std::size_t axis, std::uint32_t cell) {
     constexpr std::int64_t kSlack = 64;  // More than any rounding error.
-    const bool last = cell + side >= box.start[axis] + box.size[axis];
+    const bool last = next(axis, cell) >= box.start[axis] + box.size[axis];
     const std::int64_t low = cell == 0 ? -kHalf : cell * kCell;
-    const std::int64_t high = last ? whole.high[axis] : (cell + side) * kCell;
+    const std::int64_t high = last ? whole.high[axis] : next(axis, cell) * kCell;
     const double from = rises[axis] * static_cast<double>(low - kSlack - plane.origin[axis]);
     const double to = rises[axis] * static_cast<double>(high + kSlack - plane.origin[axis]);
     return Gauge::Reading{std::min(from, to), std::max(from, to)};
   };
   Dims cell{};
-  for (cell[b] = box.start[b]; cell[b] < box.start[b] + box.size[b]; cell[b] += side) {
+  for (cell[b] = box.start[b]; cell[b] < box.start[b] + box.size[b]; cell[b] = next(b, cell[b])) {
     const Gauge::Reading along_b = rise(b, cell[b]);
-    for (cell[a] = box.start[a]; cell[a] < box.start[a] + box.size[a]; cell[a] += side) {
+    for (cell[a] = box.start[a]; cell[a] < box.start[a] + box.size[a]; cell[a] = next(a, cell[a])) {
       const Gauge::Reading along_a = rise(a, cell[a]);
       const std::int64_t low = plane.origin[c] + static_cast<std::int64_t>(along_a.low + along_b.low);
       const std::int64_t high = plane.origin[c] + static_cast<std::int64_t>(along_a.high + along_b.high);
@@ -106,9 +108,9 @@ class PieceCutter {
     places_.fill(0);
     given_.assign(1, nullptr);
     for (const ExtentView& extent : extents) {
-      const Dims local = local_cell(cube, plane.grid.cell(extent.id));
-      const bool inside = local[0] < cube.size[0] && local[1] < cube.size[1] && local[2] < cube.size[2];
-      if (!plane.grid.holds(extent.id) || !inside || places_[place_of(local)] != 0) continue;
+      const Dims cell = plane.grid.cell(extent.id);
+      const Dims local = local_cell(cube, cell);
+      if (!plane.grid.holds(extent.id) || !is_in(cube, cell) || places_[place_of(local)] != 0) continue;
       places_[place_of(local)] = given_.size();
       given_.push_back(extent.voxels);
     }
@@ -117,7 +119,7 @@ class PieceCutter {
     std::optional<ExtentId> missing;
     for (const Patch& patch : patches_.all()) {
       const std::size_t before = sources_.size();
-      for_each_crossing(plane, patch.cells, 1, across, [&](const Crossing& crossing) {
+      for_each_crossing(plane, patch.cells, kByCells, across, [&](const Crossing& crossing) {
         for (Dims cell = crossing.first; cell[plane.up] < crossing.end; ++cell[plane.up]) {
           if (const std::byte* voxels = given_[places_[place_of(local_cell(cube, cell))]]) {
             sources_.push_back({voxels, cell});
@@ -155,16 +157,31 @@ class PieceCutter {
 
 bool has_pieces(const Plane& plane) {
   if (plane.slab != SlabMode::none || plane.vast || is_sparse(plane)) return false;
-  // A column of extents has this many pixels for each of its 32 x 32 voxels.
-  const double magnification = 1 / (plane.pixel_area * std::abs(plane.depth.slope[plane.up]));
-  return magnification <= kExtentSide && cell_shadow(plane) <= kMaxPatchSide;
+  return magnification(plane) <= kExtentSide && cell_shadow(plane) <= kMaxPatchSide;
 }
 
-std::vector<CrossedCube> crossed_cubes(const Plane& plane, std::uint32_t side) {
+bool fits(const Plane& plane, Division division, std::size_t most_pixels) {
+  if (!division.valid() || !has_pieces(plane)) return false;
+  const double voxels = division.longest_side() * kExtentStep;
+  const double image = static_cast<double>(plane.width) * plane.height;
+  return std::min(voxels * voxels * magnification(plane), image) <= static_cast<double>(most_pixels);
+}
+
+Division division_for(const Plane& plane, std::uint32_t layout_side, std::size_t most_pixels) {
+  for (Division division{static_cast<std::uint8_t>(layout_side)}; division.longest_side() > 1; ++division.parts) {
+    if (fits(plane, division, most_pixels)) return division;
+  }
+  return {};
+}
+
+std::vector<CrossedCube> crossed_cubes(const Plane& plane, Division division) {
   MT_CHECK(has_pieces(plane));
   const std::optional<Box> bounds = bounding_cells(plane);
   if (!bounds) return {};
-  const auto cube_at = [&](const Dims& cell) { return cube_of(plane.grid, side, plane.grid.id(cell)); };
+  const auto cube_at = [&](const Dims& cell) { return division.cube_at(plane.grid, cell); };
+  const auto next = [&](std::size_t axis, std::uint32_t cell) {
+    return division.next_start(plane.grid.counts[axis], cell);
+  };
   Box box = cube_at(bounds->start);
   for (std::size_t axis = 0; axis < 3; ++axis)
     box.size[axis] = bounds->start[axis] + bounds->size[axis] - box.start[axis];
@@ -174,7 +191,7 @@ std::vector<CrossedCube> crossed_cubes(const Plane& plane, std::uint32_t side) {
                                  (kExtentStep * kExtentStep);
   thread_local Spans spans;
   std::vector<std::pair<std::int32_t, CrossedCube>> found;
-  for_each_crossing(plane, box, side, (plane.up + 1) % 3, [&](const Crossing& crossing) {
+  for_each_crossing(plane, box, next, (plane.up + 1) % 3, [&](const Crossing& crossing) {
     for (Dims cell = crossing.first; cell[plane.up] < crossing.end;) {
       const Box cube = cube_at(cell);
       cell[plane.up] = cube.start[plane.up] + cube.size[plane.up];
@@ -198,7 +215,7 @@ std::vector<ExtentId> crossed_extents(const Plane& plane, const Box& cube, const
   const bool all_seen = seen(plane, plane.owned_region(cube)) == Seen::wholly;
   std::vector<ExtentId> extents;
   extents.reserve(std::size_t{2} * cube.size[(c + 1) % 3] * cube.size[(c + 2) % 3]);
-  for_each_crossing(plane, cube, 1, c == 0 ? 1 : 0, [&](const Crossing& crossing) {
+  for_each_crossing(plane, cube, kByCells, c == 0 ? 1 : 0, [&](const Crossing& crossing) {
     for (Dims cell = crossing.first; cell[c] < crossing.end; ++cell[c]) {
       if (!cells.has(local_cell(cube, cell))) continue;
       const Seen how = all_seen ? Seen::wholly : seen(plane, plane.owned_region(cell));

@@ -2,7 +2,7 @@
 // both ends derive its pixels from those, so pieces and tiles of different cells never share a pixel.
 // Canvas::merge_piece takes it. docs/blob-format.md gives the bytes.
 //
-// A cube is a box of the plane's grid, as cube_of gives it.
+// A cube is a box of the plane's grid, as a Division gives it.
 #pragma once
 
 #include <cstdint>
@@ -18,14 +18,21 @@ namespace microtome::geometry {
 // sheared that rows of them are no use. Those are cut as tiles. All that follows needs it to be true.
 bool has_pieces(const Plane& plane);
 
+inline constexpr std::size_t kMaxPiecePixels = 320'000;  // So it is cut in under a millisecond.
+
+// Whether the plane can be cut by those cubes, in pieces of about so many pixels at most.
+bool fits(const Plane& plane, Division division, std::size_t most_pixels = kMaxPiecePixels);
+// The largest cubes that fit within those of a layout. None, if they would be single extents.
+Division division_for(const Plane& plane, std::uint32_t layout_side, std::size_t most_pixels);
+
 struct CrossedCube {
   Box cube;
   std::uint32_t pixels = 0;   // Exact, and at least 1.
   std::uint32_t extents = 0;  // An estimate.
 };
 
-// Exactly the cubes of that side that own a pixel, from the image's top to its bottom.
-std::vector<CrossedCube> crossed_cubes(const Plane& plane, std::uint32_t side);
+// Exactly the cubes that own a pixel, from the image's top to its bottom.
+std::vector<CrossedCube> crossed_cubes(const Plane& plane, Division division);
 
 // Every extent among the cells that owns a pixel, and perhaps a few that own none, column by column.
 std::vector<ExtentId> crossed_extents(const Plane& plane, const Box& cube, const Cells& cells);

@@ -95,7 +95,9 @@ class RowWalk {
 // Walks columns of cells along the axis nearest the normal.
 class CellWalk {
  public:
-  CellWalk(const Plane& plane, const Box& cells) : plane_(plane), cells_(cells) {
+  // It leaves out what `earlier` would list.
+  CellWalk(const Plane& plane, const Box& cells, const CellWalk* earlier = nullptr)
+      : plane_(plane), cells_(cells), earlier_(earlier) {
     up_ = plane.up;
     cells_per_unit_ = 1 / (plane.depth.slope[up_] * kCellUnits);
     // Any cell's region lies within half a voxel of the first one's, moved by whole cells.
@@ -171,23 +173,33 @@ class CellWalk {
     cell_[up_] = static_cast<std::uint32_t>(std::ceil(std::clamp(std::min(from, to), floor, ceiling)));
   }
 
-  void consider(const Dims& cell) {
-    const Fixed at = corner(cell);
-    const double row = plane_.row.at(at);
+  enum class Owns : std::uint8_t { nothing, perhaps, surely };
+
+  // The exact test is left for cells that the plane or the image's edge only grazes, and for sparse samples.
+  [[nodiscard]] Owns guess(const Fixed& at) const {
     const double across = clearance(columns_, plane_.column.at(at));
-    const double down = clearance(rows_, row);
-    if (across < 0 || down < 0) return;
-    // The exact test is for cells that the plane or the image's edge only grazes, and for sparse samples.
+    const double down = clearance(rows_, plane_.row.at(at));
+    if (across < 0 || down < 0) return Owns::nothing;
     const bool plain = across > tile_width_ && down > tile_height_ &&
                        std::min(tile_width_, tile_height_) > 12 && plane_.planes == 1 &&
                        clearance(depths_, plane_.depth.at(at)) > 2 * kOne;
-    if (!plain && !owns_sample(plane_, cell, work)) return;
+    return plain ? Owns::surely : Owns::perhaps;
+  }
+  bool owns(const Dims& cell, Work& spent) const {
+    const Owns guessed = guess(corner(cell));
+    return guessed == Owns::surely || (guessed == Owns::perhaps && owns_sample(plane_, cell, spent));
+  }
+
+  void consider(const Dims& cell) {
+    if ((earlier_ != nullptr && earlier_->owns(cell, work)) || !owns(cell, work)) return;
+    const double row = plane_.row.at(corner(cell));
     const double middle = std::min<double>(row - rows_.low, plane_.height);
     found_.push_back({plane_.grid.id(cell), static_cast<std::uint32_t>(middle) / kBandRows});
   }
 
   const Plane& plane_;
   Box cells_;
+  const CellWalk* earlier_;
   std::size_t up_ = 0;
   double cells_per_unit_ = 0;  // Of depth, along that axis.
   // A cell can own a sample only if each gauge, read at the cell's corner, is in its window.
@@ -240,6 +252,15 @@ bool owns_sample(const Plane& plane, const Dims& cell, Work& work) {
     }
   }
   return false;
+}
+
+std::vector<ExtentId> newly_crossed(const Plane& next, const Plane& now) {
+  const std::optional<Box> cells = bounding_cells(next);
+  if (!cells) return {};
+  const CellWalk earlier(now, {});
+  CellWalk walk(next, *cells, &earlier);
+  walk.advance(SIZE_MAX);
+  return walk.take();
 }
 
 struct Planner::Walks {

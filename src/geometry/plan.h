@@ -16,6 +16,10 @@ std::optional<Box> bounding_cells(const Plane& plane);
 // Whether the cell owns a sample. Exact. It adds what that took to `work`.
 bool owns_sample(const Plane& plane, const Dims& cell, Work& work);
 
+// The extents that Planner lists for `next`, less those that it lists for `now`, on the same grid. It walks
+// the cells near the plane in one go, so it is for planes that have pieces.
+std::vector<ExtentId> newly_crossed(const Plane& next, const Plane& now);
+
 // Lists every extent that owns a sample, roughly from the image's top to its bottom. If there is only one
 // plane, it may list a few more.
 class Planner {

@@ -158,37 +158,40 @@ Result<> TileSession::admit(wire::Ask ask) {
                 task_number(next_task_++, background),
                 weak_from_this()};
   demand.bulk = background;
-  if (leaf.on_voxels && ask.mode != wire::Ask::Mode::prefetch)
-    popularity_ = extents_.count_ask(demand, ask.extents, host_.now());
+  std::vector<ExtentId> listed;
+  std::unique_ptr<CubeWork> cubes;
+  if (leaf.on_cubes) cubes = MT_TRY(CubeWork::list(leaf.on_cubes, extents_, ask.extents, listed));
+  const std::span<const ExtentId> needed = cubes ? listed : ask.extents;
+  const bool decodes = !leaf.on_blob;
+  if (decodes && ask.mode != wire::Ask::Mode::prefetch)
+    popularity_ = extents_.count_ask(demand, needed, host_.now());
   const bool crowded = popularity_ >= ask.spreading.threshold;
-  if (!ask.spreading.lenders.empty()) {
+  if (!ask.spreading.lenders.empty() && !cubes) {
     demand.may_borrow = crowded;
     demand.lenders = std::make_shared<const ops::Lenders>(ask);
   }
   if (ask.mode == wire::Ask::Mode::prefetch) {
-    if (leaf.on_voxels && host_.backlog() == 0) extents_.prefetch(demand, ask.extents);
+    if (decodes && host_.backlog() == 0) extents_.prefetch(demand, needed);
     return {};
   }
-  std::size_t queued = ask.extents.size();
+  std::size_t queued = needed.size();
   for (auto& [id, task] : tasks_) {
     if (task.todo.capacity() > 2 * task.todo.size()) task.todo.shrink_to_fit();
-    queued += task.todo.size();
+    queued += task.to_look_up();
   }
   if (tasks_.size() >= kMaxTasks || queued > kMaxQueuedExtents)
     return fail(Code::overloaded, "a node has too much work queued for this client");
-  audit(order, !leaf.on_voxels);
-  std::ranges::reverse(ask.extents);
+  audit(order, !decodes);
   // A blob for another node's store waits for a turn of background work, which lets viewers' tiles go first.
-  if (background && principal_.is_node() && !leaf.on_voxels) leaf.work = std::max(leaf.work, kCopyWork);
+  if (background && principal_.is_node() && !decodes) leaf.work = std::max(leaf.work, kCopyWork);
   const Work work = std::max(leaf.work, kLeastWork);
   const std::size_t count = ask.extents.size();
-  (background ? account_->background_extents : account_->viewed_extents) += std::ssize(ask.extents);
-  background ? void(meters().background += std::ssize(ask.extents)) : void(++viewer_tasks_);
+  (background ? account_->background_extents : account_->viewed_extents) += std::ssize(needed);
+  background ? void(meters().background += std::ssize(needed)) : void(++viewer_tasks_);
   tasks_.emplace(demand.task, Task{.ask = ask.id,
                                    .demand = demand,
                                    .leaf = std::move(leaf),
                                    .work = work,
-                                   .todo = std::move(ask.extents),
                                    .unanswered = count,
                                    .asked_at = host_.now() - host_.unread_for(),
                                    .queued = host_.unread_for(),
@@ -196,18 +199,22 @@ Result<> TileSession::admit(wire::Ask ask) {
   ++meters().tasks;
   Task& task = tasks_.rbegin()->second;
   task.popularity = popularity_;
-  if (crowded && ask.spreading.threshold > 0 && !demand.lenders) decline_all(task);
+  if (crowded && ask.spreading.threshold > 0 && !demand.lenders) {
+    decline_all(task, ask.extents);
+  } else if (cubes) {
+    task.cubes = std::move(cubes);
+  } else {
+    std::ranges::reverse(task.todo = std::move(ask.extents));
+  }
   return {};
 }
 
 // It waits for no turn, since the client has other nodes to ask.
-void TileSession::decline_all(Task& task) {
+void TileSession::decline_all(Task& task, std::span<const ExtentId> names) {
   answer(task, [&] {
-    for (const ExtentId extent : task.todo | std::views::reverse)
-      out_.put(wire::Answer{extent, wire::Answer::kLate});
-    return task.todo.size();
+    for (const ExtentId name : names) out_.put(wire::Answer{name, wire::Answer::kLate});
+    return names.size();
   });
-  task.todo.clear();
   flush();
 }
 
@@ -287,16 +294,15 @@ void TileSession::arrive(const Arrival& arrival) {
     });
     urgent_ = true;  // The client has another node to ask.
   };
-  if (arrival.kind == Kind::missing) return decline(wire::Answer::kMissing);
-  if (arrival.kind == Kind::late && !task.demand.insist) {
-    ++meters().bounced;
-    return decline(wire::Answer::kLate);
-  }
-  if (arrival.kind == Kind::late) {
+  if (arrival.kind == Kind::late && task.demand.insist) {
     wire::Failure{task.ask, {Code::overloaded, "a node's disks have too many reads queued"}}.append_to(out_);
     urgent_ = true;
     return drop(found);
   }
+  if (arrival.kind == Kind::late) ++meters().bounced;
+  if (task.cubes) return task.cubes->arrive(arrival, task.read_at);
+  if (arrival.kind == Kind::missing) return decline(wire::Answer::kMissing);
+  if (arrival.kind == Kind::late) return decline(wire::Answer::kLate);
   if (arrival.kind == Kind::retry) return task.todo.push_back(extent);
   if (task.leaf.on_voxels) return task.pinned.push_back(arrival.extent);
   if (task.leaf.work == 0) return answer_blob(task, extent, arrival.blob);  // It only copies.
@@ -316,7 +322,7 @@ Work TileSession::run_blob_leaf(Task& task, Work allowance) {
     --waiting_blobs_;
     --meters().blobs;
   }
-  if (host_.backlog() == 0) look_up(task, task.todo.size());
+  if (host_.backlog() == 0) look_up(task, task.todo, task.pinned, task.todo.size());
   return done;
 }
 
@@ -346,9 +352,10 @@ bool TileSession::work_on(bool background, Work& allowance) {
     const auto current = entry++;
     Task& task = current->second;
     if (task.background != background) continue;
-    allowance -=
-        std::min(allowance, task.leaf.on_voxels ? run_leaf(task, allowance) : run_blob_leaf(task, allowance));
-    more = more || !task.blobs.empty() || (!task.todo.empty() && room_to_read(task) > 0);
+    const auto run = task.cubes ? &TileSession::run_cubes : task.decodes() ? &TileSession::run_leaf : &TileSession::run_blob_leaf;
+    allowance -= std::min(allowance, (this->*run)(task, allowance));
+    more = more || !task.blobs.empty() || (task.to_look_up() > 0 && room_to_read(task) > 0) ||
+           (task.cubes && task.cubes->has_answer(host_.now()));
     if (task.unanswered > 0) continue;
     meters().ask.record(host_.now() - task.asked_at);
     drop(current);
@@ -373,11 +380,24 @@ void TileSession::take_turn() {
   if (urgent_ || more || reading_ == 0 || linger <= 0s || room_to_send() == 0) flush();
   if (allowance < kTurnWork) meters().turn.record(host_.now() - start);
   count_unsent();
+  const std::optional<Time> due_at = settle_pins();
   if (more && host_.backlog() == 0) {
     want_turn();
-  } else if (!out_.empty()) {
-    host_.schedule_turn(linger);
+  } else if (due_at || !out_.empty()) {
+    const Duration until_due = due_at ? std::max<Duration>(*due_at - host_.now(), 0s) : linger;
+    host_.schedule_turn(out_.empty() ? until_due : std::min(until_due, linger));
   }
+}
+
+// Cubes that wait for reads keep their pins, unless the client has stalled. Returns when the first is due.
+std::optional<Time> TileSession::settle_pins() {
+  std::optional<Time> first;
+  for (auto& [id, task] : tasks_) {
+    if (!task.cubes) continue;
+    if (host_.backlog() > 0) task.cubes->let_go();
+    if (const auto due_at = task.cubes->due_at()) first = std::min(first.value_or(*due_at), *due_at);
+  }
+  return first;
 }
 
 void TileSession::count_unsent() {
@@ -399,7 +419,7 @@ void TileSession::flush() {
 }
 
 std::size_t TileSession::room_to_read(const Task& task) const {
-  if (task.leaf.on_voxels)
+  if (task.decodes())
     return kMaxReading - std::min(kMaxReading, task.background ? reading_ : reading_for_viewers_);
   // A session may always read one blob, whatever the others are reading.
   const auto node_room = static_cast<std::size_t>(std::max<std::int64_t>(kMaxNodeBlobs - meters().blobs, 0));
@@ -412,23 +432,43 @@ std::size_t TileSession::room_to_send() const {
   return most - std::min(most, out_.size());
 }
 
-// Pins the next extents that are cached, and starts the reads of the others.
-void TileSession::look_up(Task& task, std::size_t count) {
-  count = std::min({count, task.todo.size(), room_to_read(task)});
-  if (count == 0) return;
-  const std::span next = std::span(task.todo).last(count);
+// Pins the next extents that are cached, and starts the reads of the others. Returns how many those are.
+std::size_t TileSession::look_up(const Task& task, std::vector<ExtentId>& todo,
+                                 std::vector<geometry::ExtentView>& pinned, std::size_t count) {
+  count = std::min({count, todo.size(), room_to_read(task)});
+  if (count == 0) return 0;
+  const std::span next = std::span(todo).last(count);
   std::ranges::reverse(next);
-  const std::size_t before = task.pinned.size();
-  task.leaf.on_voxels ? extents_.get(task.demand, next, task.pinned) : extents_.get_stored(task.demand, next);
-  const std::size_t reads = count - (task.pinned.size() - before);
+  const std::size_t before = pinned.size();
+  task.decodes() ? extents_.get(task.demand, next, pinned) : extents_.get_stored(task.demand, next);
+  const std::size_t reads = count - (pinned.size() - before);
   reading_ += reads;
   if (!task.background) reading_for_viewers_ += reads;
-  if (!task.leaf.on_voxels) {
+  if (!task.decodes()) {
     blobs_ += reads;
     if (!task.background) urgent_blobs_ += reads;
     meters().blobs += static_cast<std::int64_t>(reads);
   }
-  task.todo.resize(task.todo.size() - count);
+  todo.resize(todo.size() - count);
+  return reads;
+}
+
+// As run_leaf, but cubes that wait keep their pins.
+Work TileSession::run_cubes(Task& task, Work allowance) {
+  const Time now = host_.now();
+  if (room_to_send() == 0) return 0;
+  task.cubes->look_up((allowance + task.work - 1) / task.work, now,
+                      [&](auto& todo, auto& pinned) { return look_up(task, todo, pinned, todo.size()); });
+  Work done = 0;
+  while (done < allowance && room_to_send() > 0 && task.cubes->has_answer(now)) {
+    CubeWork::Made made;
+    const geometry::Allowance left{std::min(allowance - done, shrunk(kFrameWork)), room_to_send()};
+    answer(task, [&] { return (made = task.cubes->answer(now, left, out_)).ended; });
+    urgent_ = urgent_ || made.declined;
+    done += std::max(made.progress.work, std::max(made.progress.tiles, made.ended) * kLeastWork);
+    meters().tiles += static_cast<std::int64_t>(made.progress.tiles);
+  }
+  return done;
 }
 
 // Works on the task until the allowance or the room to send is spent, and returns how much it did. Leaves
@@ -436,7 +476,7 @@ void TileSession::look_up(Task& task, std::size_t count) {
 Work TileSession::run_leaf(Task& task, Work allowance) {
   const auto extents_in = [&](Work work) { return (work + task.work - 1) / task.work; };
   const std::size_t wanted = room_to_send() > 0 ? extents_in(allowance) : 0;
-  look_up(task, wanted - std::min(wanted, task.pinned.size()));
+  look_up(task, task.todo, task.pinned, wanted - std::min(wanted, task.pinned.size()));
   std::span<geometry::ExtentView> rest = task.pinned;
   Work done = 0;
   while (!rest.empty() && done < allowance && room_to_send() > 0) {

@@ -1,7 +1,7 @@
 // One client's asks on a node: it runs their leaves. It has no socket, disk or clock of its own.
 //
 // Sessions on a thread take turns of bounded work. A session takes one only while its socket has taken
-// all that it was given, and holds no cache entry between turns, so a stalled client delays nobody.
+// all that it was given, and otherwise holds no cache entry, so a stalled client delays nobody.
 #pragma once
 
 #include <map>
@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "node/cube_work.h"
 #include "node/extents.h"
 #include "ops/operation.h"
 #include "wire/long_orders.h"
@@ -78,16 +79,23 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     bool background = false;
     Time read_at;  // When a read last ended.
     std::uint32_t popularity = 0;
+    std::unique_ptr<CubeWork> cubes;  // If it names cubes. It then has no `todo` of its own.
+
+    [[nodiscard]] std::size_t to_look_up() const { return cubes ? cubes->todo() : todo.size(); }
+    [[nodiscard]] bool decodes() const { return !leaf.on_blob; }
   };
   using Tasks = std::map<std::uint64_t, Task>;  // Oldest first.
 
   Result<> admit(wire::Ask ask);
   void audit(const wire::Order& order, bool copies);
-  void decline_all(Task& task);
+  void decline_all(Task& task, std::span<const ExtentId> names);
   void drop(Tasks::iterator task);
   template <class Fill>
   void answer(Task& task, Fill fill);
-  void look_up(Task& task, std::size_t count);
+  std::size_t look_up(const Task& task, std::vector<ExtentId>& todo, std::vector<geometry::ExtentView>& pinned,
+                      std::size_t count);
+  geometry::Work run_cubes(Task& task, geometry::Work allowance);
+  [[nodiscard]] std::optional<Time> settle_pins();
   geometry::Work run_leaf(Task& task, geometry::Work allowance);
   void answer_blob(Task& task, ExtentId extent, ByteView blob);
   geometry::Work run_blob_leaf(Task& task, geometry::Work allowance);

@@ -27,6 +27,7 @@ struct ImageOrder {
   SliceRequest request;  // As `Resolved::order` gives it.
   ImagePool& images;
   std::shared_ptr<ImageListener> listener;
+  std::size_t piece_pixels = SIZE_MAX;  // About the most that one answer should have.
 };
 
 // Times count from the start of the first span.
@@ -45,12 +46,7 @@ class ImageJob : public VersionJob {
     answer_cost = cut_.tile_cost(extents.size());
     return extents;
   }
-  Result<> merge(ExtentId extent, ByteView answer) override {
-    Canvas* merged = MT_TRY(canvas());
-    MT_TRY(merged->begin_merge(extent, answer));
-    behind = merged->behind();
-    return {};
-  }
+  Result<> merge(ExtentId extent, ByteView answer) override { return paint(extent, answer); }
   void catch_up() override {
     canvas_->step();
     behind = canvas_->behind();
@@ -75,6 +71,15 @@ class ImageJob : public VersionJob {
     memory_bytes = cut_.image_bytes();
     loan_cost = geometry::extent_bytes(version()->record.info.volume.type);
   }
+
+  virtual Result<> paint(ExtentId extent, ByteView answer) {
+    Canvas* merged = MT_TRY(canvas());
+    MT_TRY(merged->begin_merge(extent, answer));
+    behind = merged->behind();
+    return {};
+  }
+  // From which a reader elsewhere makes the same canvas.
+  [[nodiscard]] virtual std::string canvas_code() const { return order.parameters; }
 
   // With no pixels.
   [[nodiscard]] Slice bare_slice() const {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -11,7 +12,19 @@
 
 namespace microtome::ops {
 
-// What a node does with each extent of one ask. It has one of the two functions. Each appends a wire::Answer
+// What a node does with each cube of an ask that names cubes.
+class CubeLeaf {
+ public:
+  virtual ~CubeLeaf() = default;
+  // Those that the cube's answer needs. The name is untrusted.
+  [[nodiscard]] virtual Result<std::vector<ExtentId>> extents_of(ExtentId cube) const = 0;
+  [[nodiscard]] virtual ExtentId cube_of(ExtentId extent) const = 0;
+  // Appends the piece of those extents, and returns its work. `all` is empty but for a cube's first piece.
+  virtual Result<geometry::Work> cut(ExtentId cube, std::span<const geometry::ExtentView> extents,
+                             std::span<const ExtentId> all, Bytes& out) const = 0;
+};
+
+// What a node does with each extent of one ask. It has `on_cubes`, or one of the two functions. Each appends a wire::Answer
 // and at most geometry::kMaxBlobBytes for every extent that it answers.
 struct Leaf {
   VoxelType type = VoxelType::uint16;
@@ -23,6 +36,7 @@ struct Leaf {
   // Takes an extent as it is stored. Its read is bulk work, and leaves the cache alone. With `work` it runs
   // in background turns, and without as soon as the read ends.
   std::function<void(ExtentId, ByteView blob, Bytes& out)> on_blob;
+  std::shared_ptr<const CubeLeaf> on_cubes;  // It takes decoded extents too.
 };
 
 // Makes a leaf from an order's parameters, which are untrusted.

@@ -19,8 +19,8 @@ struct Tiles {
   // Called before each block is taken, with the bytes of all of them. An error ends the job.
   std::function<Result<>(std::size_t bytes)> admit;
 
-  std::string cut;              // The job's parameters.
-  std::vector<ByteView> parts;  // Each is some whole tiles, with their headers.
+  std::string cut;              // As the job's `canvas_code` gives it.
+  std::vector<ByteView> parts;  // Each is some whole tiles and pieces, with their headers.
   std::vector<std::shared_ptr<std::byte>> blocks;
 };
 
@@ -45,12 +45,12 @@ class RelayJob : public Job {
  public:
   RelayJob(ByteView parameters, const auto& cut, const ImageOrder& wanted, std::shared_ptr<Tiles> tiles)
       : Job(parameters, cut, wanted),
-        keeper_(std::move(tiles), this->order.parameters, wanted.images, cut.image_bytes()) {}
+        keeper_(std::move(tiles), Job::canvas_code(), wanted.images, cut.image_bytes()) {}
 
-  Result<> merge(ExtentId extent, ByteView answer) override { return keeper_.keep(extent, answer); }
   bool complete() override { return true; }
 
  private:
+  Result<> paint(ExtentId extent, ByteView answer) override { return keeper_.keep(extent, answer); }
   Result<Slice> whole_slice() override { return this->bare_slice(); }
 
   TileKeeper keeper_;

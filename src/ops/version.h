@@ -36,9 +36,10 @@ class VersionJob : public flow::Job {
   [[nodiscard]] std::span<const NodeId> nodes() const override;
   [[nodiscard]] const Version& version() const { return version_; }
 
- private:
+ protected:
   [[nodiscard]] bool in_handover() const;
 
+ private:
   Version version_;
 };
 

@@ -2,6 +2,7 @@
 // seldom have a piece's exact length, so they are also laid over a sound piece of that plane.
 #include <algorithm>
 
+#include "base/cube_name.h"
 #include "geometry/extent.h"
 #include "geometry/piece.h"
 
@@ -22,14 +23,13 @@ Bytes sound_piece(const Plane& plane, const Box& cube, bool with_hole) {
 }
 
 // Returns whether the piece was taken.
-bool merge(const Cut& cut, const Box& cube, ByteView piece) {
+bool merge(const Cut& cut, ByteView piece) {
   std::vector<std::byte> padded(piece.size() + 64);
   std::ranges::copy(piece, padded.begin());
   std::vector<std::byte> image(cut.image_bytes());
   Canvas canvas(cut, image);
-  Cells owed = Cells::all(cube);
-  if (canvas.merge_piece(cube, ByteView(padded).first(piece.size()), owed)) return true;
-  MT_CHECK(owed == Cells::all(cube) && image == std::vector<std::byte>(image.size()));
+  if (canvas.merge(cube_from(0), ByteView(padded).first(piece.size()))) return true;
+  MT_CHECK(image == std::vector<std::byte>(image.size()));
   return false;
 }
 
@@ -42,13 +42,13 @@ void fuzz(ByteView input) {
                                                                                 .v = {-tilt, 0.8, tilt},
                                                                                 .width = 77 + (kind / 42),
                                                                                 .height = 80})
-                      .value();
-  const Box cube = cube_of(cut.plane().grid, kMaxCubeSide, 0);
-  merge(cut, cube, reader.rest());
+                      ->divided({kMaxCubeSide});
+  const Box cube = cut.division().cube_at(cut.plane().grid, {});
+  merge(cut, reader.rest());
   static std::array<Bytes, 256> sound;
   if (sound[kind].empty()) {
     sound[kind] = sound_piece(cut.plane(), cube, kind >= 128);
-    MT_CHECK(merge(cut, cube, sound[kind].view()));
+    MT_CHECK(merge(cut, sound[kind].view()));
   }
   Bytes piece(sound[kind].view());
   const std::size_t length = piece.size() + reader.get<std::uint8_t>();
@@ -57,7 +57,7 @@ void fuzz(ByteView input) {
     const std::size_t at = reader.get<std::uint16_t>() % length;
     piece.data()[at] = reader.get<std::byte>();
   }
-  merge(cut, cube, piece.view());
+  merge(cut, piece.view());
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 
 #include "geometry/dice.h"
 #include "geometry/lattice.h"
+#include "base/cube_name.h"
+#include "geometry/ledger.h"
 #include "geometry/painter.h"
 #include "geometry/support.h"
 #include "reference/reference.h"
@@ -114,17 +116,17 @@ bool check_pieces(Dice& dice, const Scan& scan, const SliceRequest& request) {
   const std::size_t before = dice.below(64);
   std::vector<std::byte> memory(before + cut->image_bytes() + 64, kRubbish);
   const auto image = std::span(memory).subspan(before, cut->image_bytes());
-  Canvas canvas(*cut, image);
+  const Division division{dice.pick<std::uint8_t>({1, 2, 3, 12, 12}), dice.pick<std::uint8_t>({1, 1, 2})};
+  Canvas canvas(cut->divided(division), image);
   std::set<ExtentId> listed;
   std::uint64_t pixels = 0;
-  for (const CrossedCube& crossed : crossed_cubes(plane, dice.pick({1U, 2U, 3U, 12U, 12U}))) {
+  for (const CrossedCube& crossed : crossed_cubes(plane, division)) {
     pixels += crossed.pixels;
-    Cells owed = Cells::all(crossed.cube);
-    for (const ExtentId id : crossed_extents(plane, crossed.cube, owed))
+    const ExtentId name = cube_from(plane.grid.id(crossed.cube.start));
+    for (const ExtentId id : crossed_extents(plane, crossed.cube, Cells::all(crossed.cube)))
       EXPECT_TRUE(listed.insert(id).second);
     for (const Cells& cells : divide(dice, plane, crossed.cube))
-      EXPECT_TRUE(canvas.merge_piece(crossed.cube, scan.piece(plane, crossed.cube, cells).bytes(), owed));
-    EXPECT_TRUE(owed.empty());
+      EXPECT_TRUE(canvas.merge(name, scan.piece(plane, crossed.cube, cells).bytes()));
   }
   for (const ExtentId id : cut->plan()) EXPECT_TRUE(listed.contains(id) || !cut->needs(id));
   EXPECT_TRUE(canvas.finish());
@@ -194,7 +196,7 @@ TEST(Piece, IsTheSameOnEveryInstructionSet) {
     const Scan scan = random_scan(dice, kTypes.at(seed % kTypes.size()), {100, 70, 96});
     const auto plane = Plane::make(scan.shape, viewed_plane(dice, scan.shape.dims));
     if (!plane || !has_pieces(*plane)) continue;
-    const Box cube = cube_of(plane->grid, kMaxCubeSide, 0);
+    const Box cube = Division{kMaxCubeSide}.cube_at(plane->grid, {});
     for (const Cells& cells : divide(dice, *plane, cube)) {
       std::set<std::vector<std::byte>> codes;
       for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
@@ -213,10 +215,11 @@ class OneCube : public testing::Test {
   const Scan scan = random_scan(dice, VoxelType::int16, {80, 70, 60});
   const SliceRequest request{
       .origin = {9, -8, 11}, .u = {0.9, 0.2, 0.3}, .v = {-0.2, 0.9, 0.2}, .width = 90, .height = 90};
-  const Cut cut = Cut::make(scan.shape, request).value();
+  const Cut cut = Cut::make(scan.shape, request)->divided({kMaxCubeSide});
   const Plane& plane = cut.plane();
-  const Box cube = cube_of(plane.grid, kMaxCubeSide, 0);
-  Cells owed = Cells::all(cube);
+  const Box cube = cut.division().cube_at(plane.grid, {});
+  const ExtentId name = cube_from(0);
+  const Cells owed = Cells::all(cube);
   std::vector<std::byte> image = std::vector<std::byte>(cut.image_bytes());
   Canvas canvas{cut, image};
 };
@@ -227,19 +230,20 @@ TEST_F(OneCube, CountsEachPixelOnceWhenPiecesAndTilesOverlap) {
   cut.cut_tiles(scan.views(std::span(ids).first(1)), tile);
   tile.spare(64);
   ASSERT_TRUE(merge_tiles(canvas, tile.view()));
-  owed -= cell_of(plane, cube, ids.front());
-  ASSERT_TRUE(
-      canvas.merge_piece(cube, scan.piece(plane, cube, column_of(plane, cube, ids[3])).bytes(), owed));
-  for (int again = 0; again < 2; ++again)
-    ASSERT_TRUE(canvas.merge_piece(cube, scan.piece(plane, cube, Cells::all(cube)).bytes(), owed));
+  ASSERT_TRUE(canvas.merge(name, scan.piece(plane, cube, column_of(plane, cube, ids[3])).bytes()));
+  for (int again = 0; again < 2; ++again) ASSERT_TRUE(canvas.merge(name, scan.piece(plane, cube, owed).bytes()));
+  ASSERT_TRUE(merge_tiles(canvas, tile.view()));
   EXPECT_TRUE(canvas.finish());
   EXPECT_TRUE(std::ranges::equal(image, scan.slice(request).view()));
 }
 
 TEST_F(OneCube, IsNotFinishedWhileACellIsOwed) {
   const Cells cells = owed - cell_of(plane, cube, 0);
-  ASSERT_TRUE(canvas.merge_piece(cube, scan.piece(plane, cube, cells).bytes(), owed));
-  EXPECT_EQ(owed, cell_of(plane, cube, 0));
+  const Tile piece = scan.piece(plane, cube, cells);
+  ASSERT_TRUE(canvas.merge(name, piece.bytes()));
+  Ledger ledger(plane.grid, cut.division());
+  ASSERT_TRUE(ledger.strike(name, piece.bytes()));
+  EXPECT_EQ(ledger.find(name).value()->owed, cell_of(plane, cube, 0));
   EXPECT_FALSE(canvas.finish());
 }
 
@@ -258,7 +262,7 @@ TEST_F(OneCube, IsNotCutWithoutAnExtentThatItNeeds) {
 TEST_F(OneCube, IsUnchangedByAMalformedPiece) {
   const Tile piece = scan.piece(plane, cube, owed);
   const auto refused = [&](ByteView bytes) {
-    const Result<> merged = canvas.merge_piece(cube, Tile(0, bytes).bytes(), owed);
+    const Result<> merged = canvas.merge(name, Tile(0, bytes).bytes());
     return !merged && merged.error().code == Code::damaged;
   };
   for (std::size_t size = 0; size < piece.bytes().size(); size += 1 + (size / 40))
@@ -270,8 +274,62 @@ TEST_F(OneCube, IsUnchangedByAMalformedPiece) {
     damaged.data()[at] ^= std::byte{6};
     EXPECT_TRUE(refused(damaged.view())) << at;
   }
-  EXPECT_EQ(owed, Cells::all(cube));
+  for (const ExtentId other : {cube_from(1), cube_from(plane.grid.size()), ~ExtentId{0}})
+    EXPECT_FALSE(canvas.merge(other, piece.bytes())) << other;
   EXPECT_EQ(std::ranges::count(image, std::byte{0}), std::ssize(image));
+  EXPECT_TRUE(canvas.merge(name, piece.bytes()) && canvas.finish());
+}
+
+TEST(Division, NestsItsPartsInALayoutsCubes) {
+  for (const std::uint32_t cells : {1U, 2U, 13U, 25U, 149U, 33826U}) {
+    const Grid grid{.counts = {cells, 1, 1}};
+    for (std::uint8_t side = 1; side <= kMaxCubeSide; ++side) {
+      const Division parted{side, static_cast<std::uint8_t>(1 + (cells + side) % 5)};
+      for (std::uint32_t cell = 0; cell < cells; ++cell) {
+        const Box outer = Division{side}.cube_at(grid, {cell, 0, 0});
+        const Box inner = parted.cube_at(grid, {cell, 0, 0});
+        ASSERT_TRUE(is_in(inner, {cell, 0, 0}) && is_in(outer, inner.start));
+        ASSERT_LE(parted.next_start(cells, cell), outer.start[0] + outer.size[0]);
+        ASSERT_LE(inner.size[0], parted.longest_side());
+      }
+    }
+  }
+}
+
+TEST(Division, KeepsPiecesSmallAsThePictureIsMagnified) {
+  const auto sides = [](double step, std::uint32_t width, std::size_t most = kMaxPiecePixels) {
+    const SliceRequest request{.u = {step, 0, 0}, .v = {0, step, 0}, .width = width, .height = width};
+    return division_for(Plane::make({{3000, 3000, 99}}, request).value(), kMaxCubeSide, most).longest_side();
+  };
+  EXPECT_EQ(sides(1, 2000), 12);
+  EXPECT_EQ(sides(0.25, 2000), 4);
+  EXPECT_EQ(sides(0.25, 500), 12);
+  EXPECT_EQ(sides(1, 2000, 10'000), 3);
+  EXPECT_EQ(sides(1, 2000, 3000), 0);
+  EXPECT_EQ(sides(0.1, 2000), 0);
+}
+
+TEST(NewlyCrossed, IsWhatThePlanOfTheNextPlaneAdds) {
+  const Shape shape{{700, 600, 500}};
+  std::size_t found = 0;
+  for (std::uint32_t seed = 0; seed < 200; ++seed) {
+    Dice dice(seed);
+    const SliceRequest request = viewed_plane(dice, shape.dims);
+    SliceRequest moved = request;
+    for (double& at : moved.origin) at += dice.pick({0.0, dice.between(-0.4, 0.4), dice.between(-40, 40)});
+    const auto now = Cut::make(shape, request);
+    const auto next = Cut::make(shape, moved);
+    if (!now || !next || !has_pieces(now->plane())) continue;
+    const std::vector<ExtentId> had = now->plan();
+    const std::vector<ExtentId> added = newly_crossed(next->plane(), now->plane());
+    for (const ExtentId id : added) EXPECT_FALSE(now->needs(id)) << seed;
+    for (const ExtentId id : next->plan()) {
+      const auto listed = std::ranges::count(had, id) + std::ranges::count(added, id);
+      EXPECT_TRUE(listed > 0 || !next->needs(id)) << seed;
+    }
+    found += added.size();
+  }
+  EXPECT_GT(found, 1000U);
 }
 
 TEST(Piece, IsOnlyForOrdinarySlices) {

@@ -66,7 +66,7 @@ class Remote:
     def by_tiles(self, stream, merger, name, **asked):
         """An earlier request that ended twice would show here by its id."""
         number = next(self.workload.serial)
-        messages = [stream.slice(name, id=number, pane=0, tiles=2, **asked)]
+        messages = [stream.slice(name, id=number, pane=0, tiles=3, **asked)]
         while not messages[-1].get("last") and "error" not in messages[-1]:
             messages.append(stream.receive())
         if any(message.get("id") != number for message in messages):

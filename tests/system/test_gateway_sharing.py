@@ -38,7 +38,7 @@ def new_token(cluster, name, *options):
 
 def test_tiles_come_whole_in_large_messages(gateway):
     with gateway.stream(hello={"part_bytes": 65536}) as stream:
-        parts = [stream.slice("a", id=7, pane=3, tiles=2, **LARGE)]
+        parts = [stream.slice("a", id=7, pane=3, tiles=3, **LARGE)]
         while not parts[-1]["last"]:
             parts.append(stream.receive())
         assert {(part["id"], part["pane"]) for part in parts} == {(7, 3)}
@@ -54,7 +54,7 @@ def test_tiles_come_whole_in_large_messages(gateway):
                 at += 8 + size
             assert at == len(payload)
         assert len(extents) == len(set(extents)) > 100
-        outside = stream.slice("a", tiles=2, **{**PLANE, "origin": [0, 0, -500]})
+        outside = stream.slice("a", tiles=3, **{**PLANE, "origin": [0, 0, -500]})
         assert (outside["last"], outside["tile_bytes"]) == (True, 0)
         assert "format 2" in stream.slice("a", tiles=1, **PLANE)["message"]
 
@@ -63,7 +63,7 @@ def test_each_tile_request_ends_once_and_cancelling_returns_its_credit(gateway):
     with gateway.stream() as stream:
         stream.send(type="credit", slices=1)
         for number in range(1, 41):
-            stream.send(type="slice", id=number, pane=number % 2, scan="a", tiles=2, **LARGE)
+            stream.send(type="slice", id=number, pane=number % 2, scan="a", tiles=3, **LARGE)
             time.sleep(number % 5 / 200)
             if number % 3:
                 stream.send(type="cancel", id=number)

@@ -19,7 +19,7 @@ from test_viewer_tiles import DIMS, SLOW_CLOCK, layers
 GREYS = {"only": "axial", "window": [127.5, 255], "flags": "smooth"}
 PLANE = {
     "scan": "noise",
-    "tiles": 2,
+    "tiles": 3,
     "origin": [0, 0, 9],
     "u": [1, 0, 0],
     "v": [0, 1, 0],

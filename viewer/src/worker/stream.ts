@@ -57,7 +57,7 @@ interface Asked extends RequestOptions {
   seen: number; // The newest version that was known to exist by then.
 }
 
-const TILE_FORMAT = 2;
+const TILE_FORMAT = 3;
 const TICK_MS = 100;
 const MIN_TIMED_BYTES = 1 << 11; // The wait for a smaller message says nothing of the link.
 const SMALL_SLICE_BYTES = 1 << 17;
