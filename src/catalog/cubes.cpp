@@ -258,6 +258,18 @@ void Cubes::visit_holders(std::uint32_t cube, const Visit& visit) const {
     block.visit_leaves(block.outcome(cube, stripe), 1.0 / stripes_, visit);
 }
 
+std::uint32_t Cubes::side() const { return side_for(levels_.front().grid.counts); }
+
+std::size_t Cubes::whole_copies(std::uint32_t cube) const {
+  std::optional<Holders> first;
+  std::size_t whole = Holders::kMaxCopies;
+  visit_holders(cube, [&](const Holders& holders, double /*share*/) {
+    if (!first) first = holders;
+    whole = std::min(whole, holders == *first ? holders.size() : holders[0] == (*first)[0] ? 1 : 0);
+  });
+  return whole;
+}
+
 // A row of extents crosses the same cubes as most of its neighbours, so the stretches of a row that lie in
 // wanted cubes are worked out once for all of them.
 template <class CubeTest, class Visit>

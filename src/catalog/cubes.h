@@ -45,6 +45,8 @@ class Cubes {
   // The nodes that may hold something, in rising order.
   [[nodiscard]] std::vector<NodeId> nodes() const;
   // See Placement.
+  [[nodiscard]] std::uint32_t side() const;
+  [[nodiscard]] std::size_t whole_copies(std::uint32_t cube) const;
   [[nodiscard]] Shares shares_among(std::span<const NodeId> nodes) const;
   [[nodiscard]] std::vector<ExtentId> share(std::span<const NodeId> nodes, ExtentId first,
                                             ExtentId end) const;
