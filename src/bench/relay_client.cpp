@@ -75,7 +75,7 @@ struct Pending {
     }
     if (!canvas) return fail(Code::damaged, "tiles came before their cut");
     slice.stats.wire_bytes += payload.size();
-    MT_TRY(geometry::merge_tiles(*canvas, in.rest()));
+    std::ignore = MT_TRY(geometry::merge_tiles(*canvas, in.rest()));
     if (!fields.at("last").get<bool>()) return {};
     MT_TRY(canvas->finish());
     slice.stats.inside_pixels = canvas->inside_pixels();

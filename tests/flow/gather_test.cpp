@@ -444,6 +444,13 @@ class Schedule {
       : cluster_(seed, nodes, (seed % 3 == 0 ? 40 : 4000) * kKiB), failed_at_(cluster_.nodes.size()) {
     cluster_.copies = copies;
   }
+  Schedule& by_cubes(std::uint32_t stripes) {
+    cluster_.cube_extents = 7;
+    cluster_.stripes = stripes;
+    cluster_.nodes[0].revision -= roll(2);
+    for (auto& node : cluster_.nodes) node.read_time = roll(3) * 700us;
+    return *this;
+  }
 
   void run(std::map<Code, int>& endings) {
     for (int step = 0; step < 30; ++step) {
@@ -492,6 +499,7 @@ class Schedule {
       ++endings[error_of(record).code];
       if (succeeded(record)) {
         expect_whole(record);
+        EXPECT_EQ(record.stats.extents, record.extents.size());
       } else if (error_of(record).code != Code::superseded) {
         EXPECT_EQ(error_of(record).code, Code::unavailable);
         EXPECT_TRUE(std::ranges::any_of(record.extents, [&](ExtentId extent) {
@@ -515,6 +523,17 @@ TEST(Gather, SurvivesRandomSchedules) {
     Schedule(seed, 3 + (seed % 6)).run(endings);
     if (seed % 5 == 0) Schedule(seed, 3 + (seed % 6), 3).run(endings);
     if (seed % 4 == 0) Schedule(seed, 20 + (seed % 29)).run(endings);  // Enough nodes to have stragglers.
+  }
+  for (const Code code : {Code::internal, Code::unavailable, Code::superseded})
+    EXPECT_GT(endings[code], 100) << code_name(code);
+}
+
+TEST(Gather, SurvivesRandomSchedulesByCubes) {
+  std::map<Code, int> endings;
+  for (std::uint64_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const std::size_t nodes = seed % 4 == 0 ? 20 + (seed % 29) : 3 + (seed % 6);
+    Schedule(seed, nodes, seed % 5 == 0 ? 3 : 2).by_cubes(seed % 7 < 3 ? 6 : 1).run(endings);
   }
   for (const Code code : {Code::internal, Code::unavailable, Code::superseded})
     EXPECT_GT(endings[code], 100) << code_name(code);

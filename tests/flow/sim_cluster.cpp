@@ -9,6 +9,7 @@ namespace {
 
 using wire::Kind;
 
+constexpr std::byte kVoxel{};
 constexpr std::size_t kSocketBytes = 256 * kKiB;
 constexpr std::size_t kReaderFrameBytes = 512 * kKiB;  // A node hangs up on a longer one.
 
@@ -23,6 +24,41 @@ Result<ops::Leaf> echo(ByteView /*parameters*/) {
     return geometry::Progress{extents.size()};
   }};
 }
+
+// A run of extents, in cubes of so many.
+struct CubeRun {
+  ExtentId first = 0;
+  ExtentId end = 0;
+  std::uint32_t each = 0;
+
+  [[nodiscard]] ExtentId cube_of(ExtentId extent) const { return cube_from(extent / each * each); }
+  [[nodiscard]] std::vector<ExtentId> extents_of(ExtentId cube) const {
+    std::vector<ExtentId> found;
+    for (ExtentId extent = std::max(first, first_extent(cube)); extent < end && cube_of(extent) == cube; ++extent)
+      found.push_back(extent);
+    return found;
+  }
+};
+
+// A piece has a tile's bytes for each of its extents.
+struct EchoCubes : ops::CubeLeaf {
+  explicit EchoCubes(ByteView parameters) : run(ByteReader(parameters).get<CubeRun>()) {}
+
+  [[nodiscard]] Result<std::vector<ExtentId>> extents_of(ExtentId cube) const override { return run.extents_of(cube); }
+  [[nodiscard]] ExtentId cube_of(ExtentId extent) const override { return run.cube_of(extent); }
+  Result<geometry::Work> cut(ExtentId /*cube*/, std::span<const geometry::ExtentView> extents,
+                             std::span<const ExtentId> /*all*/, Bytes& out) const override {
+    for (const auto& extent : extents) {
+      out.put(extent.id);
+      out.resize(out.size() + SimCluster::kTileBytes - sizeof extent.id);
+    }
+    return 0;
+  }
+
+  CubeRun run;
+};
+
+Result<ops::Leaf> echo_cubes(ByteView parameters) { return ops::Leaf{.on_cubes = std::make_shared<EchoCubes>(parameters)}; }
 
 // Returns how many bytes were whole frames.
 std::size_t each_frame(ByteView bytes, const std::function<void(Kind, ByteView)>& visit) {
@@ -43,8 +79,10 @@ struct SimCluster::Connection : node::TileSession::Host,
                                 node::Extents,
                                 std::enable_shared_from_this<Connection> {
   Connection(SimCluster& owner, NodeId node_id) : cluster(owner), id(node_id), node(owner.nodes[node_id]) {
-    static const ops::Operations operations{{"echo", echo}};
-    session = std::make_shared<node::TileSession>(*this, wire::Principal{}, *this, operations);
+    static const ops::Operations earlier{{"echo", echo}};
+    static const ops::Operations operations{{"echo", echo}, {"echo cubes", echo_cubes}};
+    session = std::make_shared<node::TileSession>(*this, wire::Principal{}, *this,
+                                                  node.revision < wire::kCubesSince ? earlier : operations);
   }
   ~Connection() override { session.reset(); }
 
@@ -105,15 +143,21 @@ struct SimCluster::Connection : node::TileSession::Host,
   [[nodiscard]] std::uint8_t mean_lag_percent() const override { return node.mean_lag->percent(cluster.now); }
 
   [[nodiscard]] bool has(ExtentId extent) const {
+    if (node.has_lost && node.has_lost(extent)) return false;
     const bool shares = !node.empty && std::ranges::count(cluster.holders(extent), id) > 0;
     return shares || (node.has_spare && node.has_spare(extent));
   }
   void get(const node::Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& cached) override {
     using Outcome = node::Arrival::Kind;
+    node.pins -= std::ssize(cached);
     for (const ExtentId extent : extents) {
       const auto arrive = [=, this, self = shared_from_this()](Outcome outcome, Time time) {
-        at(time, [=, this] { session->arrive({demand.task, outcome, {extent}}); });
+        at(time, [=, this] {
+          const bool pinned = outcome == Outcome::ready;
+          node.pins += pinned ? 1 : 0;
+          session->arrive({demand.task, outcome, {extent, pinned ? &kVoxel : nullptr}});
+        });
       };
       if (node.hung_disk) {
         node.hung.emplace_back([=, this] { arrive(Outcome::ready, cluster.now); });
@@ -132,8 +176,9 @@ struct SimCluster::Connection : node::TileSession::Host,
         cached.push_back({extent});
       }
     }
+    node.pins += std::ssize(cached);
   }
-  void unpin(std::span<const geometry::ExtentView> /*extents*/) override {}
+  void unpin(std::span<const geometry::ExtentView> extents) override { node.pins -= std::ssize(extents); }
   void prefetch(const node::Demand& /*demand*/, std::span<const ExtentId> extents) override {
     cluster.read_ahead += extents.size();
   }
@@ -167,12 +212,27 @@ class SimCluster::SimJob : public Job {
   SimJob(SimCluster& cluster, std::shared_ptr<Record> record)
       : cluster_(cluster), record_(std::move(record)), steps_(cluster.own_steps) {
     order.operation = "echo";
+    if (cluster.cube_extents > 0 && !record_->extents.empty()) {
+      run_ = {record_->extents.front(), record_->extents.back() + 1, cluster.cube_extents};
+      for_cubes = {"echo cubes", std::string(text_of(std::as_bytes(std::span(&run_, 1))))};
+    }
     memory_bytes = record_->extents.size() * kTileBytes;
   }
   bool plan() override { return step_towards(steps_); }
   void catch_up() override { behind = !step_towards(2 * steps_); }
   bool complete() override { return step_towards(3 * steps_); }
-  std::vector<ExtentId> split() override { return record_->extents; }
+  std::vector<ExtentId> split() override {
+    std::vector<ExtentId> names = record_->extents;
+    if (run_.each == 0) return names;
+    for (ExtentId& name : names) name = run_.cube_of(name);
+    names.erase(std::ranges::unique(names).begin(), names.end());
+    return names;
+  }
+  std::vector<ExtentId> extents_of(ExtentId cube) override {
+    std::vector<ExtentId> owed = run_.extents_of(cube);
+    std::erase_if(owed, [&](ExtentId extent) { return record_->merges.contains(extent); });
+    return owed;
+  }
   std::vector<ExtentId> begin(std::span<const ExtentId> /*listed*/) override {
     record_->begun_as = ++cluster_.jobs_begun_;
     std::vector<ExtentId> ahead(cluster_.extents_ahead);
@@ -181,14 +241,29 @@ class SimCluster::SimJob : public Job {
   }
   [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> extents) const override {
     std::vector<Route> all;
-    for (const ExtentId extent : extents) all.push_back({cluster_.holders(extent), extent});
+    for (const ExtentId name : extents) {
+      Route& route = all.emplace_back(cluster_.holders(first_extent(name)), cluster_.unit_of(first_extent(name)));
+      if (!names_cube(name)) continue;
+      route.cube_extents = run_.each;  // Too many, at the ends of the run.
+      route.striped = cluster_.stripes > 1;
+    }
     return all;
   }
   [[nodiscard]] std::span<const NodeId> nodes() const override { return cluster_.ids_; }
   Result<> merge(ExtentId extent, ByteView answer) override {
-    EXPECT_EQ(ByteReader(answer).get<ExtentId>(), extent);
     if (cluster_.out_of_memory) throw std::bad_alloc();
-    ++record_->merges[extent];
+    if (names_cube(extent)) {
+      ++record_->pieces;
+      for (; !answer.empty(); answer = answer.subspan(kTileBytes)) {
+        EXPECT_EQ(run_.cube_of(ByteReader(answer).get<ExtentId>()), extent);
+        record_->merges.try_emplace(ByteReader(answer).get<ExtentId>(), 1);
+      }
+    } else {
+      EXPECT_EQ(ByteReader(answer).get<ExtentId>(), extent);
+      // A tile may repeat a piece's extent, but not another tile's.
+      int& merges = record_->merges[extent];
+      merges = record_->tiles.insert(extent).second ? 1 : merges + 1;
+    }
     behind = record_->steps < 2 * steps_;
     return {};
   }
@@ -205,6 +280,7 @@ class SimCluster::SimJob : public Job {
   SimCluster& cluster_;
   std::shared_ptr<Record> record_;
   const int steps_;
+  CubeRun run_;
 };
 
 Time SimCluster::Node::look_up(ExtentId extent, Time now) {
@@ -224,7 +300,15 @@ SimCluster::SimCluster(std::uint64_t seed, std::size_t count, std::size_t window
   gather.set_members(ids_);
 }
 
-SimCluster::~SimCluster() = default;
+// The sessions unpin what they have in their nodes.
+SimCluster::~SimCluster() {
+  for (Node& node : nodes) {
+    for (const auto& connection : node.connections) connection->session.reset();
+  }
+  events_.clear();
+  sending_.clear();
+  unread_.clear();
+}
 
 std::pair<JobId, std::shared_ptr<Record>> SimCluster::start(ExtentId first, std::size_t count,
                                                             Duration spent) {

@@ -19,6 +19,8 @@ namespace microtome::flow {
 struct Record {
   std::vector<ExtentId> extents;
   std::map<ExtentId, int> merges;
+  std::set<ExtentId> tiles;  // The extents that came by themselves.
+  int pieces = 0;
   std::optional<Result<>> outcome;
   int finishes = 0;
   int steps = 0;
@@ -39,6 +41,7 @@ class SimCluster : public Port {
     bool frozen = false;                      // Or cut off: what is sent either way waits.
     bool empty = false;                       // Lacks every extent.
     std::function<bool(ExtentId)> has_spare;  // Otherwise it has only its share.
+    std::function<bool(ExtentId)> has_lost;
     bool slow_disk = false;
     Duration decline_time{};        // Between one read that it declines and the next.
     bool full_disk = false;         // Its queue has no room for any read.
@@ -56,6 +59,7 @@ class SimCluster : public Port {
     std::size_t asked = 0;  // Extents.
 
     std::size_t reads = 0;  // Into the cache.
+    std::ptrdiff_t pins = 0;
 
     struct Cached {
       std::size_t used = 0;
@@ -78,11 +82,13 @@ class SimCluster : public Port {
   SimCluster(std::uint64_t seed, std::size_t count, std::size_t window_bytes = 4 * kMiB);
   ~SimCluster() override;
 
+  [[nodiscard]] ExtentId unit_of(ExtentId extent) const { return extent / std::max(cube_extents, 1U); }
   [[nodiscard]] Holders holders(ExtentId extent) const {
-    const std::uint64_t hash = mix64(extent + 1);
+    const std::uint64_t hash = mix64(unit_of(extent) + 1);
+    const std::uint64_t stripe = mix64(extent) % stripes;
     const auto first = static_cast<NodeId>(hash % ids_.size());
     const auto other = [&](std::uint64_t step) {
-      return static_cast<NodeId>((first + 1 + (((hash >> 32) + step) % (ids_.size() - 1))) % ids_.size());
+      return static_cast<NodeId>((first + 1 + (((hash >> 32) + stripe + step) % (ids_.size() - 1))) % ids_.size());
     };
     return {first, other(0), copies == 3 ? other(1) : kAnyNode};
   }
@@ -116,6 +122,8 @@ class SimCluster : public Port {
   std::optional<double> uplink_bytes_per_s;  // All that the client sends waits in one queue for it.
   Duration one_way{};
   int copies = 2;
+  std::uint32_t cube_extents = 0;  // If not 0, so many in a row have one first holder, and are asked for as one.
+  std::uint32_t stripes = 1;       // Of such a cube's later copies.
   bool slow_start = false;  // A connection sends ten packets in its first round trip, and then twice as many.
   bool kernels_run = false;       // What a node wrote before it froze still arrives.
   int handshake_round_trips = 0;  // Before the hello: 2 with TCP and TLS.
