@@ -3,12 +3,12 @@
 #include <fstream>
 #include <numeric>
 
+#include "base/cube_name.h"
 #include "common.h"
 #include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
-#include "base/cube_name.h"
 #include "geometry/piece.h"
 #include "reference/phantom.h"
 #include "reference/reference.h"

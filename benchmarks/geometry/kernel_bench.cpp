@@ -8,12 +8,12 @@
 #include <latch>
 #include <thread>
 
+#include "base/cube_name.h"
 #include "common.h"
 #include "geometry/bricks.h"
 #include "geometry/cut.h"
 #include "geometry/extent.h"
 #include "geometry/lattice.h"
-#include "base/cube_name.h"
 #include "geometry/piece.h"
 #include "geometry/reformat.h"
 #include "reference/phantom.h"
@@ -251,7 +251,8 @@ void run_pieces(const Case& test, const SliceRequest& request, const Pool& pool,
   std::vector<CrossedCube> cubes;
   add_time(totals.plan_ns, [&] { cubes = crossed_cubes(own.plane(), {kMaxCubeSide}); });
   std::optional<Canvas> canvas;
-  add_time(totals.merge_ns, [&] { canvas.emplace(own.divided({kMaxCubeSide}), image.first(own.image_bytes())); });
+  add_time(totals.merge_ns,
+           [&] { canvas.emplace(own.divided({kMaxCubeSide}), image.first(own.image_bytes())); });
   thread_local Bytes piece;
   for (const CrossedCube& crossed : cubes) {
     const ExtentId name = cube_from(own.plane().grid.id(crossed.cube.start));

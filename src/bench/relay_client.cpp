@@ -62,7 +62,8 @@ struct Pending {
   Result<> take(const Json& fields, ByteView payload, ops::ImagePool& images) {
     ByteReader in(payload);
     if (fields.contains("cut_bytes")) {
-      const geometry::Cut& made = cut.emplace(MT_TRY(geometry::decode_divided_cut(in.take(fields.at("cut_bytes")))));
+      const geometry::Cut& made =
+          cut.emplace(MT_TRY(geometry::decode_divided_cut(in.take(fields.at("cut_bytes")))));
       const auto image = MT_TRY(images.take(made.image_bytes()));
       slice = {.scan = std::make_shared<ScanInfo>(ScanInfo{.name = name, .version = fields.at("version")}),
                .width = request.width,

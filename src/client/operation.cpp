@@ -29,7 +29,7 @@ class SliceOperation : public Operation {
       const SliceOptions& options = attempt.options;
       resolved_ = MT_TRY(geometry::resolve(info, MT_TRY(options.place ? options.place(info) : request_)));
       const ops::ImageOrder order{attempt.version, resolved_.order(), attempt.images, attempt.listener,
- tiles_ ? tiles_->part_bytes : SIZE_MAX};
+                                  tiles_ ? tiles_->part_bytes : SIZE_MAX};
       return order.request.curve ? image_job<ops::ReformatJob>(order, options, tiles_)
                                  : image_job<ops::SliceJob>(order, options, tiles_);
     });

@@ -46,13 +46,14 @@ class Job {
  public:
   virtual ~Job() = default;
 
-  // The extents to visit, each once, or cubes that stand for them. Called once, after `plan`, and early if the job has to wait.
+  // The extents to visit, each once, or cubes that stand for them. Called once, after `plan`, and early if
+  // the job has to wait.
   virtual std::vector<ExtentId> split() = 0;
   [[nodiscard]] virtual std::vector<Route> route(std::span<const ExtentId> extents) const = 0;
   // Those of a cube's extents that no piece has brought yet.
   virtual std::vector<ExtentId> extents_of(ExtentId /*cube*/) { return {}; }
-  // At most once for each extent, and for each piece of a cube. A piece may overlap others, and tiles. At least
-  // 64 readable bytes follow the answer.
+  // At most once for each extent, and for each piece of a cube. A piece may overlap others, and tiles. At
+  // least 64 readable bytes follow the answer.
   virtual Result<> merge(ExtentId extent, ByteView answer) = 0;
   // Exactly once. Success means that every needed extent was merged.
   virtual void finish(Result<> outcome) = 0;

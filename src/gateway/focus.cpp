@@ -20,8 +20,8 @@ ops::Tiles nearest_first(const ops::Tiles& tiles, const ScanInfo& scan, std::uin
     const Dims cells = names_cube(name) && cut ? cut->division().cube_at(grid, cell).size : Dims{1, 1, 1};
     Vec3 offset{};
     for (std::size_t axis = 0; axis < 3; ++axis)
-      offset[axis] =
-          ((cell[axis] + (0.5 * cells[axis])) * geometry::kExtentStep * factors[axis]) - std::clamp(focus[axis], -kFar, kFar);
+      offset[axis] = ((cell[axis] + (0.5 * cells[axis])) * geometry::kExtentStep * factors[axis]) -
+                     std::clamp(focus[axis], -kFar, kFar);
     return geometry::length(lattice.step_mm(offset));
   };
 

@@ -32,7 +32,8 @@ std::int32_t next_change(std::span<const std::int32_t> changes, std::size_t at) 
 class Canvas::Painter {
  public:
   Painter(const Plane& plane, Division division, std::span<std::byte> image)
-      : plane_(plane), image_{image, voxel_bytes(plane.type), voxel_bytes(plane.type) * plane.width},
+      : plane_(plane),
+        image_{image, voxel_bytes(plane.type), voxel_bytes(plane.type) * plane.width},
         ledger_(plane.grid, division) {
     if (plane.slab == SlabMode::none) return;
     spans_.rows = plane.height;

@@ -6,7 +6,8 @@ namespace microtome::geometry {
 
 Ledger::Entry& Ledger::entry_of(const Box& cube) {
   auto found = entries_.find(grid_.id(cube.start));
-  if (found == entries_.end()) found = entries_.emplace(grid_.id(cube.start), Entry{cube, Cells::all(cube)}).first;
+  if (found == entries_.end())
+    found = entries_.emplace(grid_.id(cube.start), Entry{cube, Cells::all(cube)}).first;
   return found->second;
 }
 

@@ -22,7 +22,9 @@ double cell_shadow(const Plane& plane) {
 }
 
 // A column of extents has this many pixels for each of its 32 x 32 voxels.
-double magnification(const Plane& plane) { return 1 / (plane.pixel_area * std::abs(plane.depth.slope[plane.up])); }
+double magnification(const Plane& plane) {
+  return 1 / (plane.pixel_area * std::abs(plane.depth.slope[plane.up]));
+}
 
 constexpr auto kByCells = [](std::size_t /*axis*/, std::uint32_t cell) { return cell + 1; };
 
@@ -168,7 +170,8 @@ bool fits(const Plane& plane, Division division, std::size_t most_pixels) {
 }
 
 Division division_for(const Plane& plane, std::uint32_t layout_side, std::size_t most_pixels) {
-  for (Division division{static_cast<std::uint8_t>(layout_side)}; division.longest_side() > 1; ++division.parts) {
+  for (Division division{static_cast<std::uint8_t>(layout_side)}; division.longest_side() > 1;
+       ++division.parts) {
     if (fits(plane, division, most_pixels)) return division;
   }
   return {};

@@ -72,10 +72,12 @@ bool CubeWork::has_answer(Time now) const {
 geometry::Work CubeWork::cut(Cube& cube, Bytes& out) {
   const std::size_t start = out.size();
   out.put(wire::Answer{});
-  out.put(wire::PieceHead{static_cast<std::uint16_t>(cube.extents.size()), cube.complete() && cube.refusal == 0});
+  out.put(
+      wire::PieceHead{static_cast<std::uint16_t>(cube.extents.size()), cube.complete() && cube.refusal == 0});
   const Result<geometry::Work> work =
       leaf_->cut(cube.name, cube.pinned, cube.begun ? std::span<const ExtentId>() : cube.extents, out);
-  out.patch(start, wire::Answer{cube.name, static_cast<std::uint32_t>(out.size() - start - sizeof(wire::Answer))});
+  out.patch(start,
+            wire::Answer{cube.name, static_cast<std::uint32_t>(out.size() - start - sizeof(wire::Answer))});
   if (!work) {
     out.resize(start);
     cube.refusal = wire::Answer::kMissing;
@@ -91,9 +93,11 @@ CubeWork::Made CubeWork::answer(Time now, geometry::Allowance allowance, Bytes& 
   const std::size_t start = out.size();
   auto kept = open_.begin();
   for (Cube& cube : open_) {
-    const bool allowed = out.size() == start || (made.progress.work < allowance.work && out.size() - start < allowance.bytes);
+    const bool allowed =
+        out.size() == start || (made.progress.work < allowance.work && out.size() - start < allowance.bytes);
     const bool answers = allowed && cube.has_answer(now);
     if (answers && (!cube.pinned.empty() || cube.refusal == 0)) {
+      ++made.pieces;
       made.progress.tiles += cube.pinned.size();
       made.progress.work += cut(cube, out);
     }

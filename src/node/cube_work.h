@@ -22,6 +22,7 @@ class CubeWork {
       absl::FunctionRef<std::size_t(std::vector<ExtentId>& todo, std::vector<geometry::ExtentView>& pinned)>;
   struct Made {
     std::size_t ended = 0;  // Cubes.
+    std::size_t pieces = 0;
     geometry::Progress progress;
     bool declined = false;
   };

@@ -40,7 +40,8 @@ struct Meters {
   metrics::Number& unsent =
       metrics::number("tile_bytes_unsent", "Bytes of tiles that wait for their sockets.");
   metrics::Number& blobs = metrics::number("blobs_being_read", "Blobs being read, to be sent whole.");
-  metrics::Number& tiles = metrics::number("tiles_total", "Tiles sent.");
+  metrics::Number& tiles = metrics::number("tiles_total", "Extents cut, as tiles or into pieces.");
+  metrics::Number& pieces = metrics::number("pieces_total", "Pieces sent, each of a cube or of part of one.");
   metrics::Number& bounced =
       metrics::number("tiles_bounced_total", "Tiles declined, for the other holder to send.");
   metrics::Number& bytes = metrics::number("tile_bytes_total", "Bytes of tiles sent.");
@@ -352,7 +353,9 @@ bool TileSession::work_on(bool background, Work& allowance) {
     const auto current = entry++;
     Task& task = current->second;
     if (task.background != background) continue;
-    const auto run = task.cubes ? &TileSession::run_cubes : task.decodes() ? &TileSession::run_leaf : &TileSession::run_blob_leaf;
+    const auto run = task.cubes       ? &TileSession::run_cubes
+                     : task.decodes() ? &TileSession::run_leaf
+                                      : &TileSession::run_blob_leaf;
     allowance -= std::min(allowance, (this->*run)(task, allowance));
     more = more || !task.blobs.empty() || (task.to_look_up() > 0 && room_to_read(task) > 0) ||
            (task.cubes && task.cubes->has_answer(host_.now()));
@@ -467,6 +470,7 @@ Work TileSession::run_cubes(Task& task, Work allowance) {
     urgent_ = urgent_ || made.declined;
     done += std::max(made.progress.work, std::max(made.progress.tiles, made.ended) * kLeastWork);
     meters().tiles += static_cast<std::int64_t>(made.progress.tiles);
+    meters().pieces += static_cast<std::int64_t>(made.pieces);
   }
   return done;
 }

@@ -92,8 +92,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   void drop(Tasks::iterator task);
   template <class Fill>
   void answer(Task& task, Fill fill);
-  std::size_t look_up(const Task& task, std::vector<ExtentId>& todo, std::vector<geometry::ExtentView>& pinned,
-                      std::size_t count);
+  std::size_t look_up(const Task& task, std::vector<ExtentId>& todo,
+                      std::vector<geometry::ExtentView>& pinned, std::size_t count);
   geometry::Work run_cubes(Task& task, geometry::Work allowance);
   [[nodiscard]] std::optional<Time> settle_pins();
   geometry::Work run_leaf(Task& task, geometry::Work allowance);

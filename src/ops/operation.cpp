@@ -10,10 +10,13 @@
 namespace microtome::ops {
 
 const Operations& all_operations() {
-  static const Operations all{{SliceJob::kName, SliceJob::leaf},     {ReformatJob::kName, ReformatJob::leaf},
-                              {BoxJob::kName, BoxJob::leaf},         {LoanJob::kName, LoanJob::leaf},
-                              {SummaryJob::kName, SummaryJob::leaf}, {FetchJob::kName, FetchJob::leaf},
- {SliceJob::kByCubes, SliceJob::cube_leaf}};
+  static const Operations all{{SliceJob::kName, SliceJob::leaf},
+                              {ReformatJob::kName, ReformatJob::leaf},
+                              {BoxJob::kName, BoxJob::leaf},
+                              {LoanJob::kName, LoanJob::leaf},
+                              {SummaryJob::kName, SummaryJob::leaf},
+                              {FetchJob::kName, FetchJob::leaf},
+                              {SliceJob::kByCubes, SliceJob::cube_leaf}};
   return all;
 }
 

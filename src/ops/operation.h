@@ -21,11 +21,11 @@ class CubeLeaf {
   [[nodiscard]] virtual ExtentId cube_of(ExtentId extent) const = 0;
   // Appends the piece of those extents, and returns its work. `all` is empty but for a cube's first piece.
   virtual Result<geometry::Work> cut(ExtentId cube, std::span<const geometry::ExtentView> extents,
-                             std::span<const ExtentId> all, Bytes& out) const = 0;
+                                     std::span<const ExtentId> all, Bytes& out) const = 0;
 };
 
-// What a node does with each extent of one ask. It has `on_cubes`, or one of the two functions. Each appends a wire::Answer
-// and at most geometry::kMaxBlobBytes for every extent that it answers.
+// What a node does with each extent of one ask. It has `on_cubes`, or one of the two functions. Each appends
+// a wire::Answer and at most geometry::kMaxBlobBytes for every extent that it answers.
 struct Leaf {
   VoxelType type = VoxelType::uint16;
   geometry::Work work = 0;  // A guess for a typical extent, by which a node picks how many to look up.

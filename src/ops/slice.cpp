@@ -35,7 +35,7 @@ class PieceLeaf : public CubeLeaf {
   }
   // The fewer boxes a piece has, the quicker it is. So one with most of a cube takes the idle cells too.
   Result<geometry::Work> cut(ExtentId cube, std::span<const geometry::ExtentView> extents,
-                     std::span<const ExtentId> all, Bytes& out) const override {
+                             std::span<const ExtentId> all, Bytes& out) const override {
     const Box box = box_of(first_extent(cube));
     const auto cell = [&](ExtentId extent) { return geometry::local_cell(box, plane_.grid.cell(extent)); };
     const bool most = !all.empty() && 2 * extents.size() > all.size();
@@ -48,7 +48,9 @@ class PieceLeaf : public CubeLeaf {
   }
 
  private:
-  [[nodiscard]] Box box_of(ExtentId extent) const { return division_.cube_at(plane_.grid, plane_.grid.cell(extent)); }
+  [[nodiscard]] Box box_of(ExtentId extent) const {
+    return division_.cube_at(plane_.grid, plane_.grid.cell(extent));
+  }
 
   const geometry::Plane plane_;
   const geometry::Division division_;
@@ -75,7 +77,8 @@ Result<Leaf> SliceJob::cube_leaf(ByteView parameters) {
 
 SliceJob::SliceJob(ByteView parameters, const geometry::Cut& cut, const ImageOrder& wanted)
     : ImageJob(kName, parameters, divided(cut, wanted), wanted) {
-  for_cubes = {kByCubes, std::string(text_of(geometry::encode_divided_cut(cut_.division(), parameters).view()))};
+  for_cubes = {kByCubes,
+               std::string(text_of(geometry::encode_divided_cut(cut_.division(), parameters).view()))};
 }
 
 std::vector<ExtentId> SliceJob::split() {
@@ -87,7 +90,8 @@ std::vector<ExtentId> SliceJob::split() {
     const ExtentId first = cut_.plane().grid.id(crossed.cube.start);
     extents += crossed.extents;
     if (const std::size_t whole = placement.whole_copies(first); whole > 0) {
-      flow::Route& route = cubes_[names.emplace_back(cube_from(first))] = version()->route({&first, 1}).front();
+      flow::Route& route = cubes_[names.emplace_back(cube_from(first))] =
+          version()->route({&first, 1}).front();
       route.cube_extents = crossed.extents;
       route.striped = whole < route.holders.size();
     } else {

@@ -25,7 +25,8 @@ class Cubes : public testing::TestWithParam<std::uint32_t> {
     return *latest;
   }
   [[nodiscard]] std::size_t extents_of_node() const {
-    return std::ranges::count_if(latest->extents, [&](ExtentId extent) { return cluster->holders(extent)[0] == id; });
+    return std::ranges::count_if(latest->extents,
+                                 [&](ExtentId extent) { return cluster->holders(extent)[0] == id; });
   }
   // Those that leave the node, if it gives none.
   [[nodiscard]] std::size_t tiles_elsewhere() const { return GetParam() > 1 ? extents_of_node() : 0; }

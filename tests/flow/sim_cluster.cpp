@@ -34,7 +34,8 @@ struct CubeRun {
   [[nodiscard]] ExtentId cube_of(ExtentId extent) const { return cube_from(extent / each * each); }
   [[nodiscard]] std::vector<ExtentId> extents_of(ExtentId cube) const {
     std::vector<ExtentId> found;
-    for (ExtentId extent = std::max(first, first_extent(cube)); extent < end && cube_of(extent) == cube; ++extent)
+    for (ExtentId extent = std::max(first, first_extent(cube)); extent < end && cube_of(extent) == cube;
+         ++extent)
       found.push_back(extent);
     return found;
   }
@@ -44,7 +45,9 @@ struct CubeRun {
 struct EchoCubes : ops::CubeLeaf {
   explicit EchoCubes(ByteView parameters) : run(ByteReader(parameters).get<CubeRun>()) {}
 
-  [[nodiscard]] Result<std::vector<ExtentId>> extents_of(ExtentId cube) const override { return run.extents_of(cube); }
+  [[nodiscard]] Result<std::vector<ExtentId>> extents_of(ExtentId cube) const override {
+    return run.extents_of(cube);
+  }
   [[nodiscard]] ExtentId cube_of(ExtentId extent) const override { return run.cube_of(extent); }
   Result<geometry::Work> cut(ExtentId /*cube*/, std::span<const geometry::ExtentView> extents,
                              std::span<const ExtentId> /*all*/, Bytes& out) const override {
@@ -58,7 +61,9 @@ struct EchoCubes : ops::CubeLeaf {
   CubeRun run;
 };
 
-Result<ops::Leaf> echo_cubes(ByteView parameters) { return ops::Leaf{.on_cubes = std::make_shared<EchoCubes>(parameters)}; }
+Result<ops::Leaf> echo_cubes(ByteView parameters) {
+  return ops::Leaf{.on_cubes = std::make_shared<EchoCubes>(parameters)};
+}
 
 // Returns how many bytes were whole frames.
 std::size_t each_frame(ByteView bytes, const std::function<void(Kind, ByteView)>& visit) {
@@ -242,7 +247,8 @@ class SimCluster::SimJob : public Job {
   [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> extents) const override {
     std::vector<Route> all;
     for (const ExtentId name : extents) {
-      Route& route = all.emplace_back(cluster_.holders(first_extent(name)), cluster_.unit_of(first_extent(name)));
+      Route& route =
+          all.emplace_back(cluster_.holders(first_extent(name)), cluster_.unit_of(first_extent(name)));
       if (!names_cube(name)) continue;
       route.cube_extents = run_.each;  // Too many, at the ends of the run.
       route.striped = cluster_.stripes > 1;

@@ -88,7 +88,8 @@ class SimCluster : public Port {
     const std::uint64_t stripe = mix64(extent) % stripes;
     const auto first = static_cast<NodeId>(hash % ids_.size());
     const auto other = [&](std::uint64_t step) {
-      return static_cast<NodeId>((first + 1 + (((hash >> 32) + stripe + step) % (ids_.size() - 1))) % ids_.size());
+      return static_cast<NodeId>((first + 1 + (((hash >> 32) + stripe + step) % (ids_.size() - 1))) %
+                                 ids_.size());
     };
     return {first, other(0), copies == 3 ? other(1) : kAnyNode};
   }
@@ -122,8 +123,9 @@ class SimCluster : public Port {
   std::optional<double> uplink_bytes_per_s;  // All that the client sends waits in one queue for it.
   Duration one_way{};
   int copies = 2;
-  std::uint32_t cube_extents = 0;  // If not 0, so many in a row have one first holder, and are asked for as one.
-  std::uint32_t stripes = 1;       // Of such a cube's later copies.
+  std::uint32_t cube_extents =
+      0;                      // If not 0, so many in a row have one first holder, and are asked for as one.
+  std::uint32_t stripes = 1;  // Of such a cube's later copies.
   bool slow_start = false;  // A connection sends ten packets in its first round trip, and then twice as many.
   bool kernels_run = false;       // What a node wrote before it froze still arrives.
   int handshake_round_trips = 0;  // Before the hello: 2 with TCP and TLS.

@@ -3,9 +3,9 @@
 
 #include <set>
 
+#include "base/cube_name.h"
 #include "geometry/dice.h"
 #include "geometry/lattice.h"
-#include "base/cube_name.h"
 #include "geometry/ledger.h"
 #include "geometry/painter.h"
 #include "geometry/support.h"
@@ -231,7 +231,8 @@ TEST_F(OneCube, CountsEachPixelOnceWhenPiecesAndTilesOverlap) {
   tile.spare(64);
   ASSERT_TRUE(merge_tiles(canvas, tile.view()));
   ASSERT_TRUE(canvas.merge(name, scan.piece(plane, cube, column_of(plane, cube, ids[3])).bytes()));
-  for (int again = 0; again < 2; ++again) ASSERT_TRUE(canvas.merge(name, scan.piece(plane, cube, owed).bytes()));
+  for (int again = 0; again < 2; ++again)
+    ASSERT_TRUE(canvas.merge(name, scan.piece(plane, cube, owed).bytes()));
   ASSERT_TRUE(merge_tiles(canvas, tile.view()));
   EXPECT_TRUE(canvas.finish());
   EXPECT_TRUE(std::ranges::equal(image, scan.slice(request).view()));

@@ -14,8 +14,8 @@ import pytest
 
 # Each is at most 5% over its count. Lower it when you lower that. Bytes are in kB, and all are summed over the nodes.
 CEILINGS = {
-    "slice": {"calls": 2, "asks": 4, "sent": 148, "reads": 228},
-    "scrub": {"sent": 4480, "reads": 770},
+    "slice": {"calls": 2, "asks": 4, "sent": 146, "reads": 228},
+    "scrub": {"pieces": 870, "sent": 4450, "reads": 770},
     "export": {"calls": 2, "sent": 33_000},
     "ingest": {"calls": 16, "files": 22, "stored": 8480},
 }
@@ -26,6 +26,7 @@ METRICS = {
     # The calls that a command causes. The others come with time, and so does the size of an `ingest.put`.
     "calls": r'calls_total\{method="(?!ingest.renew|ingest.put|scan.hints)(?:scan\.|ingest\.|cluster.roster).*\}',
     "asks": "ask_seconds_count",
+    "pieces": "pieces_total",
     "sent": "tile_bytes_total",
     "reads": "disk_(?:slice|prefetch)_seconds_count",  # Not those of the nodes' own checks of their disks.
 }

@@ -56,7 +56,7 @@ def test_tiles_come_whole_in_large_messages(gateway):
         assert len(extents) == len(set(extents)) > 100
         outside = stream.slice("a", tiles=3, **{**PLANE, "origin": [0, 0, -500]})
         assert (outside["last"], outside["tile_bytes"]) == (True, 0)
-        assert "format 2" in stream.slice("a", tiles=1, **PLANE)["message"]
+        assert "format 3" in stream.slice("a", tiles=1, **PLANE)["message"]
 
 
 def test_each_tile_request_ends_once_and_cancelling_returns_its_credit(gateway):

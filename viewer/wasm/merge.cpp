@@ -92,7 +92,8 @@ MT_EXPORT(begin) Merge* begin_merge(bool curved, std::byte blank) {
   const auto begin = [blank](const auto& cut) -> Merge* {
     return succeeded(cut) ? new MergeOf(*cut, blank) : nullptr;
   };
-  return curved ? begin(geometry::Reformat::decode(input.view())) : begin(geometry::decode_divided_cut(input.view()));
+  return curved ? begin(geometry::Reformat::decode(input.view()))
+                : begin(geometry::decode_divided_cut(input.view()));
 }
 
 // The input is dense voxels. The result has all its tiles.
