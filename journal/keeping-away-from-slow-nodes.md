@@ -80,7 +80,8 @@ These are single runs of `tenth --seed 515 --viewers 20 --seconds 11`, on a host
 | No hedge before a job is 26 ms old (46110d70) | 31 | 91 | 68.2 | Dropped |
 
 Two runs dropped slices, and had a median of about 100 ms. We blame the host, since one did not when it was repeated, but we did not record their stolen time.
-Each of the two mendings failed four tests of hedging, so neither is in the product, and this is a known issue. The second should leave 240 machines as they are, and is the one to finish.
+Each of those two mendings failed four tests of hedging. The product has a third: a slice that a person watches is not hedged before it is 20 ms old. A script's is, since it gains throughput by it.
+One of the failed tests had found a real fault. A job that is already far overdue had its hedges hedged again at the next tick, so with three copies one silent node cost two. An ask must now be 6 ms old itself.
 
 ## Wrong guesses
 
