@@ -7,6 +7,7 @@
 #include "cli/reading_options.h"
 #include "import/naming.h"
 #include "import/run.h"
+#include "formats/paths.h"
 
 namespace microtome::cli {
 namespace {
@@ -95,9 +96,13 @@ Duration seconds(double count) {
 
 Result<> run(const Arguments& arguments, const Globals& globals) {
   import::Settings settings = arguments.settings;
-  std::error_code error;
-  settings.root = std::filesystem::canonical(settings.root, error);
-  if (error) return formats::refusal(arguments.settings.root, error.message());
+  const std::stop_source reading;
+  settings.open.stop = reading.get_token();
+  settings.open.memory_bytes = arguments.memory_mb * 1'000'000 / 4;
+  const auto mount = MT_TRY(formats::mount_if_url(settings.root, settings.open));
+  settings.root = MT_TRY(formats::real_path(settings.root));
+  if (mount && arguments.watch)
+    return formats::refuse(settings.root, "cannot be watched: run import again to store what has arrived");
   settings.tags = MT_TRY(parse_tags(arguments.tags));
   if (!arguments.project.empty()) settings.tags["project"] = arguments.project;
   if (const std::string start = import::start_of_names(settings.tags, "");
@@ -123,6 +128,7 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
   std::optional<LongJob> job("import");
   const TransferOptions bar = job->options(settings.memory_bytes);
   settings.stop = bar.stop;
+  const std::stop_callback end_reading(bar.stop, [&reading] { reading.request_stop(); });
   Report report(globals);
   const import::Listener listener{std::bind_front(&Report::add, &report), bar.progress};
   Result<> ending;
@@ -145,7 +151,7 @@ Action declare(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   import::Settings& settings = arguments->settings;
   settings.jobs = 32;  // A small scan mostly waits for the catalog, and memory holds large ones back.
-  app.add_option("folder", settings.root, "An archive of scans in any format that ingest reads")->required();
+  app.add_option("folder", settings.root, "An archive of scans in any format that ingest reads, or its URL")->required();
   app.add_option(
       "--name", settings.name_template,
       fmt::format(

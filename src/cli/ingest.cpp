@@ -10,6 +10,7 @@
 #include "formats/phantom_source.h"
 #include "geometry/grid.h"
 #include "geometry/pyramid.h"
+#include "formats/paths.h"
 
 namespace microtome::cli {
 namespace {
@@ -69,10 +70,8 @@ bool note_other_drafts(Client& client, const std::string& name, const std::strin
                        const std::stop_token& stop = {}) {
   const auto drafts = client.drafts(name, {stop}).value_or(std::vector<DraftInfo>());
   if (std::ranges::count(drafts, name, &DraftInfo::name) < 2) return false;
-  std::error_code ignored;
-  const std::string source = formats::names_phantom(input)
-                                 ? input
-                                 : std::filesystem::absolute(input, ignored).lexically_normal().native();
+  const std::string source =
+      formats::names_phantom(input) ? input : formats::full_path(input).value_or("").native();
   remark(
       "note: {} has several drafts. Shares join one only if they have the same options, and the same "
       "unchanged files at the same path on every machine. This one reads {}\n",
@@ -102,10 +101,13 @@ Result<> ingest(Arguments arguments, const Globals& globals) {
   if (!arguments.name) return fail(Code::invalid, "--name is required");
 
   const Attributes tags = MT_TRY(parse_tags(arguments.tags));
+  const std::stop_source reading;
+  arguments.open.stop = reading.get_token();
   const auto source = MT_TRY(formats::open_input(arguments.input, arguments.open));
   const auto client = MT_TRY(globals.connect());
   std::optional<LongJob> job("ingest");
   IngestOptions options{job->options(memory_bytes), arguments.replace, /*background=*/true, tags};
+  const std::stop_callback end_reading(options.stop, [&reading] { reading.request_stop(); });
   options.stated.labels = arguments.open.labels;
   if (!arguments.metadata.empty())
     options.metadata = arguments.metadata == "keep" ? Metadata::keep : Metadata::drop;
@@ -148,7 +150,7 @@ Action declare(CLI::App& app) {
   formats::OpenOptions& open = arguments->open;
   app.add_option("path", arguments->input,
                  "DICOM, NIfTI, NRRD, MetaImage, TIFF, OME-Zarr, a folder of pictures, a .raw file, a zip of "
-                 "any of them, or phantom:SEED")
+                 "any of them, or phantom:SEED. It may be an s3:// or https:// URL")
       ->required();
   app.add_option("--name", arguments->name, "The scan's name");
   app.add_flag("--replace", arguments->replace, "If the name exists, store a new version of it");

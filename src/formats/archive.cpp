@@ -14,6 +14,7 @@
 #include "base/types.h"
 #include "formats/byte_stream.h"
 #include "formats/watch.h"
+#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -51,15 +52,63 @@ class MemberBytes final : public ByteStream {
   std::unique_ptr<zip_file_t, decltype(&zip_fclose)> file_;
 };
 
+// Lets libzip read through an InputFile. Its source owns it.
+struct Cursor {
+  InputFile file;
+  zip_uint64_t offset = 0;
+  zip_error_t error{};
+
+  static zip_int64_t serve(void* context, void* data, zip_uint64_t bytes, zip_source_cmd_t command) {
+    auto& [file, offset, error] = *static_cast<Cursor*>(context);
+    switch (command) {
+      case ZIP_SOURCE_READ:
+        bytes = std::min(bytes, file.size() - offset);
+        if (const Result<> read = file.read(offset, {static_cast<std::byte*>(data), bytes}); !read) {
+          zip_error_set(&error, ZIP_ER_READ, read.error().os_error);
+          return -1;
+        }
+        offset += bytes;
+        return static_cast<zip_int64_t>(bytes);
+      case ZIP_SOURCE_SEEK: {
+        const zip_int64_t to = zip_source_seek_compute_offset(offset, file.size(), data, bytes, &error);
+        if (to >= 0) offset = to;
+        return to >= 0 ? 0 : -1;
+      }
+      case ZIP_SOURCE_TELL:
+        return static_cast<zip_int64_t>(offset);
+      case ZIP_SOURCE_STAT:
+        static_cast<zip_stat_t*>(data)->size = file.size();
+        static_cast<zip_stat_t*>(data)->valid |= ZIP_STAT_SIZE;
+        return 0;
+      case ZIP_SOURCE_ERROR:
+        return zip_error_to_data(&error, data, bytes);
+      case ZIP_SOURCE_SUPPORTS:
+        return ZIP_SOURCE_SUPPORTS_SEEKABLE | ZIP_SOURCE_MAKE_COMMAND_BITMASK(ZIP_SOURCE_ACCEPT_EMPTY);
+      case ZIP_SOURCE_FREE:
+        delete static_cast<Cursor*>(context);
+        return 0;
+      default:
+        return 0;
+    }
+  }
+};
+
 Result<Archive> open_archive(const Path& zip) {
+  auto cursor = std::make_unique<Cursor>(MT_TRY(InputFile::open(zip)));
+  // A fork waits for the lock below, so an object's directory is fetched before it.
+  const std::uint64_t tail = std::min<std::uint64_t>(cursor->file.size(), kBlockBytes);
+  MT_TRY(cursor->file.read(cursor->file.size() - tail, tail));
+  zip_error_t error;
+  zip_error_init(&error);
+  zip_source_t* source = zip_source_function_create(Cursor::serve, cursor.get(), &error);
+  if (source == nullptr) return fail(Code::internal, "out of memory");
+  std::ignore = cursor.release();
   // libzip calls mktime for each member, which takes turns anyway, under a lock that sanitizers cannot see.
   const SharedStateUse use;
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
-  int code = 0;
-  if (zip_t* archive = zip_open(zip.c_str(), ZIP_RDONLY, &code)) return Archive(archive, zip_discard);
-  zip_error_t error;
-  zip_error_init_with_code(&error, code);
+  if (zip_t* archive = zip_open_from_source(source, ZIP_RDONLY, &error)) return Archive(archive, zip_discard);
+  zip_source_free(source);
   const std::string cause = zip_error_strerror(&error);
   zip_error_fini(&error);
   return refuse(zip, "is a damaged or truncated zip file, or one part of several: {}", cause);
@@ -235,6 +284,11 @@ std::shared_ptr<const Unpacked> share(const Path& zip, Stamp stamp, std::shared_
 }  // namespace
 
 std::optional<Path> enclosing_zip(const Path& path) {
+  // Each look at a server takes a round trip, so there only a name says what is a zip file.
+  for (Path file = path; is_url(file); file = file.parent_path()) {
+    if ((has_extension(file, ".zip") || has_extension(file, ".ozx")) && is_there(file)) return file;
+  }
+  if (is_url(path)) return std::nullopt;
   std::error_code ignored;
   Path file = path;
   while (file.has_relative_path() && !exists(file, ignored)) file = file.parent_path();

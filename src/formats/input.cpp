@@ -9,6 +9,8 @@
 #include "base/printable.h"
 #include "formats/text.h"
 #include "formats/witness.h"
+#include "formats/paths.h"
+#include "formats/remote/mount.h"
 
 namespace microtome::formats {
 namespace {
@@ -19,7 +21,27 @@ std::unexpected<Error> refuse_errno(const Path& path) {
 }
 
 template <class Visit>
+Result<> for_each_object(const Path& folder, Depth depth, const Visit& visit) {
+  if (depth == Depth::folder_only) {
+    for (const Entry& entry : MT_TRY(entries_of(folder))) {
+      if (!entry.is_folder) visit(entry.path);
+    }
+    return {};
+  }
+  const auto mount = MT_TRY(remote::Mount::of(folder));
+  if (!MT_TRY(mount->list(folder))) return refuse(folder, "cannot be listed");
+  std::size_t count = 0;
+  return mount->for_each_file(folder, [&](std::string_view name, const remote::Object& /*file*/) -> Result<> {
+    if (const Path inner = name; std::any_of(inner.begin(), inner.end(), is_litter)) return {};
+    if (++count > kMaxFiles) return refuse(folder, "holds more than {} files", kMaxFiles);
+    visit(folder / name);
+    return {};
+  });
+}
+
+template <class Visit>
 Result<> for_each_file(const Path& folder, Depth depth, const Visit& visit) try {
+  if (is_url(folder)) return for_each_object(folder, depth, visit);
   using Walk = std::filesystem::recursive_directory_iterator;
   std::size_t count = 0;
   for (Walk entry(folder, std::filesystem::directory_options::follow_directory_symlink); entry != Walk();
@@ -49,6 +71,13 @@ std::unexpected<Error> refuse_unseen(const Path& path, int os_error) {
 Result<InputFile> InputFile::open(const Path& path) {
   InputFile file;
   file.path_ = path;
+  if (is_url(path)) {
+    file.mount_ = MT_TRY(remote::Mount::of(path));
+    const remote::Object object = MT_TRY(file.mount_->look(path));
+    if (object.kind != remote::Object::Kind::file) return file.mount_->refuse_object(path, object);
+    file.size_ = object.size;
+    return file;
+  }
   // Without O_NONBLOCK, opening a pipe would wait for a writer.
   file.fd_ = Fd(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat status{};
@@ -59,6 +88,10 @@ Result<InputFile> InputFile::open(const Path& path) {
   return file;
 }
 
+void InputFile::will_read(std::uint64_t offset, std::uint64_t count) const {
+  if (mount_ && expect(offset, count)) mount_->will_read(path_, {offset, offset + count});
+}
+
 Result<> InputFile::expect(std::uint64_t offset, std::uint64_t count) const {
   if (offset <= size_ && count <= size_ - offset) return {};
   return refuse(path_, "is truncated: it has {} bytes, and its contents call for {}", size_, offset + count);
@@ -66,6 +99,7 @@ Result<> InputFile::expect(std::uint64_t offset, std::uint64_t count) const {
 
 Result<> InputFile::read(std::uint64_t offset, std::span<std::byte> out) const {
   MT_TRY(expect(offset, out.size()));
+  if (mount_) return mount_->read(path_, size_, offset, out);
   while (!out.empty()) {
     const ssize_t count = ::pread(fd_.get(), out.data(), out.size(), static_cast<off_t>(offset));
     if (count < 0) return refuse_errno(path_);

@@ -1,6 +1,7 @@
 // The user's files: reading them, listing them, and refusing them by name.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "base/bytes.h"
@@ -8,6 +9,10 @@
 #include "base/printable.h"
 
 namespace microtome::formats {
+
+namespace remote {
+class Mount;
+}
 
 // "<path>: <cause>" as `invalid`, made printable.
 std::unexpected<Error> refusal(const Path& path, std::string_view cause);
@@ -27,16 +32,16 @@ Result<T> naming(const Path& path, Result<T> result) {
   return refusal(path, result.error().message);
 }
 
-// An ordinary file, open for reading. Readers open files in no other way: see witness.h. Thread-safe.
+// An ordinary file or a mount's object, open for reading. Readers open files in no other way: see witness.h. Thread-safe.
 class InputFile {
  public:
   static Result<InputFile> open(const Path& path);
 
   [[nodiscard]] const Path& path() const { return path_; }
   [[nodiscard]] std::uint64_t size() const { return size_; }
-  // For a library to read from. This class does not use its offset.
-  [[nodiscard]] int descriptor() const { return fd_.get(); }
 
+  // An object's range is then fetched with one request, which starts now.
+  void will_read(std::uint64_t offset, std::uint64_t count) const;
   // Fails unless the file has that range.
   Result<> expect(std::uint64_t offset, std::uint64_t count) const;
   Result<> read(std::uint64_t offset, std::span<std::byte> out) const;
@@ -45,6 +50,7 @@ class InputFile {
  private:
   Path path_;
   Fd fd_;
+  std::shared_ptr<remote::Mount> mount_;  // In place of the descriptor.
   std::uint64_t size_ = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "formats/spacing.h"
 #include "formats/text.h"
 #include "formats/writer.h"
+#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -35,9 +36,8 @@ Path partner(const Path& path, std::string extension) {
   }
   const auto form = [](Path name, bool gzip) { return gzip ? name += ".gz" : name; };
   const Path other = Path(stem).replace_extension(extension);
-  std::error_code ignored;
-  const bool mixed = !exists(form(other, zipped), ignored) && exists(form(other, !zipped), ignored) &&
-                     !exists(form(stem, !zipped), ignored);
+  const bool mixed =
+      !is_there(form(other, zipped)) && is_there(form(other, !zipped)) && !is_there(form(stem, !zipped));
   return form(other, zipped != mixed);
 }
 
@@ -308,12 +308,11 @@ Result<Reader> open_as(const Opening& opening, ByteStream& stream, bool big_endi
 
 bool is_nifti(const Path& path) {
   if (has_extension(path, ".nii") || has_extension(path, ".nii.gz")) return true;
-  std::error_code ignored;
   const Path header = partner(path, ".hdr");
   if (!has_extension(header, ".hdr") && !has_extension(header, ".hdr.gz")) return false;
   // ENVI and Interfile have the same extensions, and a header of text.
   const std::string start = first_bytes(header, 4);
-  return exists(header, ignored) && (start.size() < 4 || printable(start) != start);
+  return is_there(header) && (start.size() < 4 || printable(start) != start);
 }
 
 Result<Reader> open_nifti(const Opening& opening) {

@@ -9,6 +9,8 @@
 #include "formats/space.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
+#include "formats/paths.h"
+#include "formats/remote/mount.h"
 
 namespace microtome::formats {
 namespace {
@@ -96,15 +98,11 @@ class ReaderSource final : public Source {
 
 // The one thing in a folder, as unpacking an archive leaves it.
 std::optional<Path> only_entry(const Path& folder) {
-  std::optional<Path> only;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error); !error && entry != end(entry);
-       entry.increment(error)) {
-    if (is_litter(entry->path())) continue;
-    if (only || entry->is_symlink(error)) return std::nullopt;
-    only = entry->path();
-  }
-  return error ? std::nullopt : only;
+  if (!is_folder(folder)) return std::nullopt;
+  const std::vector<Entry> entries = entries_of(folder).value_or(std::vector<Entry>());
+  std::error_code ignored;
+  if (entries.size() != 1 || is_symlink(entries[0].path, ignored)) return std::nullopt;
+  return entries[0].path;
 }
 
 // A folder of pictures may have a DICOM preview or two. Those are not the scan.
@@ -179,13 +177,16 @@ Result<Reader> open_any_format(const Opening& opening, bool zipped) {
   if (const std::optional<Path> zip = enclosing_zip(path))
     return zipped ? refuse(*zip, "is a zip file inside another: unpack the outer one")
                   : open_zip(opening, *zip);
-  std::error_code error;
-  const bool folder = std::filesystem::is_directory(path, error);
+  // A server that lists nothing shows a folder only by the metadata in it.
+  const bool folder = is_folder(path) || (is_url(path) && !is_there(path) && is_chunked(path));
   if (!folder) MT_TRY(InputFile::open(path));
   if (!folder) watch.add(path);
   if (const std::optional<Error> named = folder ? unread_format(path) : std::nullopt)
     return std::unexpected(*named);
-  if (folder && !is_chunked(path)) MT_TRY(check_listing_fits(path, options.memory_bytes));
+  if (folder && !is_chunked(path)) {
+    MT_TRY(check_listing_fits(path, options.memory_bytes));
+    if (is_url(path)) MT_TRY(MT_TRY(remote::Mount::of(path))->will_read_files(path));
+  }
   if (folder && named_as_picture(options.series)) return open_pictures(opening);
   const auto* format = std::ranges::find_if(kFormats, [&](const Format& f) { return f.recognises(path); });
   if (const std::optional<Path> inner = format == kFormats.end() ? only_entry(path) : std::nullopt)
@@ -251,19 +252,25 @@ Result<Reader> open_reader(const Opening& opening, OptionsFor scope) {
   return reader;
 }
 
-Opened open_with(const Path& path, const OpenOptions& options, OptionsFor scope) {
+Opened open_with(const Path& input, const OpenOptions& options, OptionsFor scope) {
   Opened opened;
   Watch watch;
+  const Path path = shown(input);
+  const auto mount = mount_if_url(input, options);
+  if (!mount) return {{}, std::unexpected(mount.error())};
+  watch.rest_on(*mount, path);
   Result<Reader> reader = open_reader({path, options, opened.series, watch}, scope);
   if (!reader) {
     const Result<> unchanged = watch.check();
     opened.source = std::unexpected(unchanged ? reader.error() : unchanged.error());
     return opened;
   }
+  if (*mount && (*mount)->was_denied(path))
+    reader->volume.doubts.emplace_back("the server denied some optional metadata files, which were taken as absent");
   opened.files = watch.paths();
   opened.stamp = watch.stamp();
-  std::error_code ignored;  // The path may pick one of the volumes in a zip file.
-  std::string choices = choices_in(options) + (absolute(path, ignored) / "").lexically_normal().native();
+  // The path may pick one of the volumes in a zip file.
+  std::string choices = choices_in(options) + (full_path(path).value_or("") / "").native();
   opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices));
   return opened;
 }
@@ -321,6 +328,12 @@ Result<Order> parse_order(std::string_view name) { return parse_named<Order>("--
 
 bool has_format(const Path& path) {
   return std::ranges::any_of(kFormats, [&](const Format& format) { return format.recognises(path); });
+}
+
+Result<std::shared_ptr<remote::Mount>> mount_if_url(const Path& input, const OpenOptions& options) {
+  constexpr std::uint64_t kSpoolTimes = 4;  // The reader's memory.
+  if (!is_url(input)) return nullptr;
+  return remote::Mount::open(input.native(), kSpoolTimes * options.memory_bytes, options.stop);
 }
 
 Opened open_volume(const Path& path, const OpenOptions& options) {

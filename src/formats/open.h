@@ -1,10 +1,11 @@
-// Opening a user's file or folder as a volume to ingest.
+// Opening a user's file, folder or URL as a volume to ingest.
 #pragma once
 
 #include <array>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -63,6 +64,7 @@ struct OpenOptions {
   // What the reader may hold itself, besides the buffers that the caller passes to Source::read.
   std::size_t memory_bytes = 384 * kMiB;
   std::size_t threads = usable_cores();
+  std::stop_token stop{};  // It ends any wait for a server, now or in the source's reads.
 };
 
 // One of the volumes in a DICOM folder, or in another container of several.
@@ -87,7 +89,14 @@ struct Survey {
 // Wide types cost an extra pass over the voxels here, to find a type that holds them exactly.
 Result<std::unique_ptr<Source>> open_source(const Path& path, const OpenOptions& options = {});
 
-// The same, with what a caller needs to take each volume of a container, and to know it again.
+// While the result lives, the paths within a URL can be looked at. It is null for a local path. The functions
+// here do this themselves.
+namespace remote {
+class Mount;
+}
+Result<std::shared_ptr<remote::Mount>> mount_if_url(const Path& input, const OpenOptions& options);
+
+// Like `open_source`, with what a caller needs to take each volume of a container, and to know it again.
 struct Opened {
   std::vector<Series> series;
   Result<std::unique_ptr<Source>> source;

@@ -14,6 +14,8 @@
 #include "base/checksum.h"
 #include "base/types.h"
 #include "formats/witness.h"
+#include "formats/paths.h"
+#include "formats/remote/mount.h"
 
 namespace microtome::formats {
 namespace {
@@ -76,8 +78,15 @@ struct Look {
   bool has_hole = false;  // Only looked for if it has a writer, or may have one.
 };
 
+Result<Look> look_at_object(const Path& url) {
+  const remote::Object object = MT_TRY(MT_TRY(remote::Mount::of(url))->look(url));
+  if (object.kind != remote::Object::Kind::file) return Look{};
+  return Look{mix64(std::hash<std::string>()(shown(url)) + object.version), 1};
+}
+
 // The stamp covers `name`.
 Result<Look> look_at(const Path& path, const Path& name) {
+  if (is_url(path)) return look_at_object(path);
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) {
     if (means_absent(errno)) return Look{};
@@ -152,10 +161,16 @@ Result<Stamp> stamp_of(const Path& file) {
 }
 
 Result<Stamp> stamp_of_tree(const Path& folder) {
+  if (is_url(folder)) return MT_TRY(remote::Mount::of(folder))->stamp_of_tree(folder);
   return look_below(folder, [](const Path& /*file*/, const Look& /*look*/) {});
 }
 
 Watch::Watch() : witness_(std::make_shared<Witness>()) {}
+
+void Watch::rest_on(std::shared_ptr<remote::Mount> mount, Path root) {
+  mount_ = std::move(mount);
+  root_ = std::move(root);
+}
 
 void Watch::add(const Path& file) {
   const Result<Look> look = look_at(file, file);
@@ -178,10 +193,11 @@ void Watch::add_unlisted(const Path& file) {
 
 void Watch::add_tree(const Path& folder) {
   TreeState tree(folder);
-  const Result<Stamp> stamp = look_below(folder, [&](const Path& file, const Look& look) {
+  const auto add_file = [&](const Path& file, const Look& look) {
     tree.add(file.native(), look.state);
     note_writer(file, look.has_writer, look.has_hole);
-  });
+  };
+  const Result<Stamp> stamp = is_url(folder) ? stamp_of_tree(folder) : look_below(folder, add_file);
   if (!stamp) witness_->object(stamp.error());
   tree.sort();
   entries_.push_back({folder.native(), stamp.value_or(0), &witness_->expect(std::move(tree))});
@@ -202,12 +218,32 @@ void Watch::note_writer(const Path& file, bool seen, bool has_hole) {
              "again when that program has closed it");
 }
 
-Result<> Watch::check_reads() const { return witness_->verdict(); }
+Result<> Watch::check_reads() const {
+  if (mount_) MT_TRY(mount_->verdict(root_));
+  return witness_->verdict();
+}
+
+// Without a listing, a tree's objects are known only once its reader has looked for them.
+Stamp Watch::stamp_of_entry(const Entry& entry) const {
+  if (entry.tree == nullptr || !is_url(entry.path)) return entry.stamp;
+  const Result<Stamp> stamp = stamp_of_tree(entry.path);
+  if (!stamp) witness_->object(stamp.error());
+  return stamp.value_or(0);
+}
 
 Result<> Watch::check() const {
   MT_TRY(check_reads());
-  for (const auto& [path, stamp, tree, listed] : entries_)
-    MT_TRY(tree != nullptr ? check_tree(path, stamp, *tree) : check_file(path, stamp));
+  std::vector<Path> objects;
+  for (const auto& [path, stamp, tree, listed] : entries_) {
+    if (!mount_ || !is_url(path)) {
+      MT_TRY(tree != nullptr ? check_tree(path, stamp, *tree) : check_file(path, stamp));
+    } else if (tree != nullptr) {
+      MT_TRY(mount_->check_tree(path));
+    } else {
+      objects.emplace_back(path);
+    }
+  }
+  if (mount_) MT_TRY(mount_->check_files(objects));
   return check_finished();
 }
 
@@ -221,18 +257,20 @@ std::vector<Path> Watch::paths() const {
 
 Stamp Watch::stamp() const {
   Stamp sum = 0;
-  for (const Entry& entry : entries_) sum += entry.stamp;
+  for (const Entry& entry : entries_) sum += stamp_of_entry(entry);
   return sum;
 }
 
 std::optional<Stamp> Watch::fingerprint() const {
   Stamp hash = 0;
-  for (auto [path, stamp, tree, listed] : entries_) {
-    std::error_code error;
-    const Path name = absolute(Path(path), error).lexically_normal();
-    if (error) return std::nullopt;
+  if (mount_ && !mount_->is_versioned()) return std::nullopt;
+  for (const Entry& entry : entries_) {
+    const std::string& path = entry.path;
+    const Path name = full_path(path).value_or("");
+    if (name.empty()) return std::nullopt;
+    Stamp stamp = stamp_of_entry(entry);
     // A file's stamp covers its path as it was spelled.
-    if (tree == nullptr && name.native() != path) {
+    if (entry.tree == nullptr && name.native() != path && !is_url(name)) {
       const Result<Look> renamed = look_at(path, name);
       if (!renamed || !check_file(path, std::exchange(stamp, renamed->stamp))) return std::nullopt;
       Witness::saw(path, renamed->state);

@@ -28,6 +28,9 @@ class Watch {
  public:
   Watch();
 
+  // For a volume at a URL. The checks then fail if any request at or below it has.
+  void rest_on(std::shared_ptr<remote::Mount> mount, Path root);
+
   // Call these before reading. If one cannot look, the checks fail.
   void add(const Path& file);
   // For a file that was stamped before it was known to matter.
@@ -61,7 +64,11 @@ class Watch {
   };
   void note_writer(const Path& file, bool seen, bool has_hole);
 
+  [[nodiscard]] Stamp stamp_of_entry(const Entry& entry) const;
+
   std::vector<Entry> entries_;
+  std::shared_ptr<remote::Mount> mount_;
+  Path root_;
   std::shared_ptr<Witness> witness_;
   Result<> finished_;
   std::string_view writer_doubt_;

@@ -10,6 +10,8 @@
 #include "formats/text.h"
 #include "import/origin.h"
 #include "import/unjudged.h"
+#include "formats/paths.h"
+#include "formats/remote/mount.h"
 
 namespace microtome::import {
 namespace {
@@ -43,13 +45,13 @@ void add(Item& item, const File& file) {
 
 bool is_zarr_image(const Path& folder) {
   return std::ranges::any_of(std::array{".zattrs", "zarr.json"}, [&](const char* name) {
-    return read_file(folder / name).value_or("").contains("\"multiscales\"");
+    return formats::first_bytes(folder / name, 16 * kMiB).contains("\"multiscales\"");
   });
 }
 
 class Walk {
  public:
-  explicit Walk(Contents& contents) : contents_(contents) {}
+  Walk(const Path& root, Contents& contents) : root_(root), contents_(contents) {}
 
   // Lists the files of `path` and below. With `whole` they only count towards that item.
   void visit(const Path& path, bool is_folder, Item* whole = nullptr) {
@@ -70,9 +72,42 @@ class Walk {
       contents_.unreadable[path] = formats::refusal(path, error.message()).error();
   }
 
+  // The same on a server, where each folder takes a request, and a volume is listed at once.
+  void visit_url(const Path& path) {
+    if (formats::is_there(path)) return paths.push_back(path.native());
+    if (formats::is_volume_folder(path)) {
+      Item& volume = contents_.items[path] = {path};
+      const auto count = [&](std::string_view /*name*/, const formats::remote::Object& file) {
+        volume.bytes += file.size;
+        return Result<>();
+      };
+      // Its reader meets any failure again, and reports it.
+      std::ignore = formats::remote::Mount::of(path).and_then(
+          [&](const auto& mount) { return mount->for_each_file(path, count); });
+      if (!formats::is_folder(path / "labels")) return;
+      for (const formats::Entry& entry : entries_in(path / "labels")) {
+        if (entry.is_folder && is_zarr_image(entry.path)) visit_url(entry.path);
+      }
+      return;
+    }
+    for (const formats::Entry& entry : entries_in(path)) {
+      if (entry.path.filename().native().starts_with('.')) continue;
+      if (entry.is_folder) std::ignore = formats::is_folder(entry.path);  // Its listing answers what follows.
+      visit_url(entry.path);
+    }
+  }
+
   std::vector<std::string> paths;
 
  private:
+  std::vector<formats::Entry> entries_in(const Path& url) {
+    auto entries = formats::entries_of(url);
+    if (entries && entries->empty() && url == root_) entries = formats::refuse(url, "is not on the server");
+    if (!entries) contents_.unreadable[url] = {Code::invalid, entries.error().message};
+    return entries.value_or(std::vector<formats::Entry>());
+  }
+
+  const Path& root_;
   Contents& contents_;
   std::set<std::string> seen_;
 };
@@ -80,7 +115,9 @@ class Walk {
 // A file that cannot be read may be part of any scan. One that has gone, or is a pipe or the like, is not.
 Result<> check_readable(const Path& path) {
   std::error_code error;
-  if (symlink_status(path, error).type() == fs::file_type::not_found || is_other(path, error)) return {};
+  if (!formats::is_url(path) &&
+      (symlink_status(path, error).type() == fs::file_type::not_found || is_other(path, error)))
+    return {};
   const formats::InputFile file = MT_TRY(formats::InputFile::open(path));
   MT_TRY(file.read(0, std::min<std::uint64_t>(file.size(), 1)));
   return {};
@@ -266,6 +303,11 @@ std::uint64_t digest_of(std::string_view text, std::uint64_t seed) { return cata
 std::string key_of_series(std::uint64_t series) { return fmt::format("{:016x}", series); }
 
 File glance_at(std::string path) {
+  if (formats::is_url(path)) {
+    const Result<formats::InputFile> object = formats::InputFile::open(path);
+    const formats::Stamp stamp = formats::stamp_of(path).value_or(0);
+    return {.path = std::move(path), .stamp = stamp, .bytes = object ? object->size() : 0};
+  }
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) return {.path = std::move(path)};
   Bytes facts(bytes_of(path));
@@ -284,13 +326,15 @@ const File* find_file(const Files& files, const Path& path) {
 
 Result<Contents> Archive::survey(const std::stop_token& stop) {
   Contents contents;
-  Walk walk(contents);
-  std::error_code ignored;
-  walk.visit(root_, fs::is_directory(root_, ignored));
+  Walk walk(root_, contents);
+  const bool is_folder = formats::is_folder(root_);
+  const bool remote = formats::is_url(root_);
+  remote ? walk.visit_url(root_) : walk.visit(root_, is_folder);
   std::ranges::sort(walk.paths);
   Files files(walk.paths.size());
   std::mutex mutex;
-  MT_TRY(parallel_for(files.size(), usable_cores(), [&](std::size_t i) -> Result<> {
+  const std::size_t threads = remote ? formats::remote::kRequestsAtOnce : usable_cores();
+  MT_TRY(parallel_for(files.size(), threads, [&](std::size_t i) -> Result<> {
     if (stop.stop_requested()) return fail(Code::superseded, "interrupted");
     Result<> readable;
     files[i] = examine(walk.paths[i], *known_, readable);
@@ -299,6 +343,8 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
     contents.unreadable[walk.paths[i]] = readable.error();
     return {};
   }));
+  // A look that failed may have hidden a volume, or made a slice seem to be no image.
+  if (remote) MT_TRY(MT_TRY(formats::remote::Mount::of(root_))->verdict(root_));
   known_ = std::make_shared<Files>(std::move(files));
   const Files marked = with_parts_as_slices(with_damaged_as_stacks(*known_), joins_stacks_);
   const Sorter sorter(marked);

@@ -7,6 +7,8 @@
 #include "formats/archive.h"
 #include "import/signs.h"
 #include "import/slice_sum.h"
+#include "formats/paths.h"
+#include "formats/remote/mount.h"
 
 namespace microtome::import {
 namespace {
@@ -76,7 +78,23 @@ struct Fingerprint {
   std::map<Path, std::uint64_t> each{};
 };
 
+// Reading objects for this would fetch each twice. An ETag says nothing of another URL, so theirs count too.
+Result<Fingerprint> fingerprint_of_objects(const std::vector<Path>& urls) {
+  Fingerprint print;
+  for (const Path& url : urls) {
+    if (!MT_TRY(formats::remote::Mount::of(url))->is_versioned())
+      return formats::refuse(url, "comes with no ETag or time, so an import cannot know it again: use ingest");
+    const bool is_file = formats::is_there(url);
+    const formats::Stamp stamp = MT_TRY(is_file ? formats::stamp_of(url) : formats::stamp_of_tree(url));
+    if (stamp != 0) print.whole += digest_of(url.native(), stamp);
+    if (is_file) print.each[url] = stamp;
+  }
+  print.sampled = print.whole;
+  return print;
+}
+
 Result<Fingerprint> fingerprint_of(const std::vector<Path>& paths, const std::stop_token& stop) {
+  if (std::ranges::any_of(paths, formats::is_url)) return fingerprint_of_objects(paths);
   constexpr std::uint64_t kBlockBytes = 64 * kKiB;
   constexpr std::uint64_t kSampleBytes = 64 * kMiB;
   std::set<Path> files;

@@ -3,6 +3,8 @@
 #include <cmath>
 
 #include "base/parallel.h"
+#include "formats/paths.h"
+#include "formats/chunks/ahead.h"
 
 namespace microtome::formats::chunks {
 namespace {
@@ -75,6 +77,8 @@ Result<> add_faces(const View& view, const Dims& dims, const Box& chunk, std::ve
     for (const std::int64_t way : {-1, 1}) {
       const std::int64_t edge = chunk.start[i] + (way < 0 ? 0 : chunk.size[i] - 1);
       if (MT_TRY(view.array.has_chunk(view.chunks_of(plane(edge + way)).first))) continue;
+      if (view.array.fetch_chunk && is_url(view.array.folder))
+        MT_TRY(view.array.fetch_chunk(view.chunks_of(chunk).first));
       faces.push_back({plane(edge), plane(edge - (way * kTaperPlanes))});
     }
   }
@@ -245,6 +249,7 @@ Result<std::string_view> sign_of_loss(const Opening& opening, const View& view,
     return "so is one of the image's levels";
   if (const auto coarse = coarser.empty() ? std::nullopt : dims_of_level(view, *coarser.front())) {
     const View next{*coarser.front(), view.axes, view.corner};
+    MT_TRY(locate_chunks(next, *coarse));
     if (MT_TRY(count_present(next, *coarse)) == 0) return "the next level has none at all";
     if (MT_TRY(shows_data(opening, view, next, dims, *coarse))) return "the next level has data there";
   }
@@ -259,6 +264,7 @@ Result<> check_chunks(const Opening& opening, const View& view, std::span<const 
   const auto [first, last] = view.chunks_of(all);
   std::uint64_t total = 1;
   for (std::size_t axis = 0; axis < first.size(); ++axis) total *= last[axis] - first[axis] + 1;
+  MT_TRY(locate_chunks(view, volume.dims));
   const std::uint64_t present = MT_TRY(count_present(view, volume.dims));
   if (present == total) return {};
   const std::string absent = fmt::format("{} of {} chunks are absent", total - present, total);

@@ -5,9 +5,13 @@
 #include "base/types.h"
 #include "formats/text.h"
 #include "formats/witness.h"
+#include "formats/paths.h"
+#include "formats/remote/mount.h"
 
 namespace microtome::formats::chunks {
 namespace {
+
+using Kind = remote::Object::Kind;
 
 constexpr std::size_t kMaxMetadataBytes = 16 * kMiB;
 constexpr std::size_t kMaxAxes = 8;
@@ -126,6 +130,10 @@ Result<Json> read_metadata(const Path& file) {
 }
 
 Result<> for_each_file(const Path& folder, const std::function<Result<>(std::string_view)>& visit) try {
+  if (is_url(folder)) {
+    return MT_TRY(remote::Mount::of(folder))
+        ->for_each_file(folder, [&](std::string_view name, const remote::Object& /*file*/) { return visit(name); });
+  }
   if (!may_exist(folder)) return {};
   const std::size_t folder_length = (folder / "").native().size();
   for (const auto& entry : std::filesystem::recursive_directory_iterator(
@@ -140,7 +148,29 @@ Result<> for_each_file(const Path& folder, const std::function<Result<>(std::str
   return refusal(folder, error.code().message());
 }
 
+Result<bool> may_hold_chunks(const Path& file) {
+  if (!is_url(file)) return may_exist(file);
+  const auto mount = MT_TRY(remote::Mount::of(file));
+  const remote::Object object = MT_TRY(mount->look(file, true));
+  if (object.kind == Kind::file || object.kind == Kind::absent) return object.kind == Kind::file;
+  return mount->refuse_object(file, object);
+}
+
+Result<std::optional<InputFile>> open_chunks(const Path& file) {
+  if (!MT_TRY(may_hold_chunks(file))) return std::nullopt;
+  return MT_TRY(InputFile::open(file));
+}
+
+bool may_be_group(const Path& folder, std::initializer_list<const char*> markers) {
+  if (!is_url(folder)) return may_exist(folder);
+  return std::ranges::any_of(markers, [&](const char* name) { return is_there(folder / name); });
+}
+
 bool may_exist(const Path& file) {
+  if (is_url(file)) {
+    const auto object = remote::Mount::of(file).and_then([&](const auto& mount) { return mount->look(file); });
+    return !object || (object->kind != Kind::absent && object->kind != Kind::denied);
+  }
   std::error_code error;
   if (exists(file, error) || error) return true;
   Witness::saw(file, 0);

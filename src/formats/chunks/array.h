@@ -26,6 +26,8 @@ struct Array {
 
   // The chunk at its full size and little-endian, in the memory of `room` if it can. Empty if it is absent.
   std::function<Result<Bytes>(const Shape& position, Bytes room)> read_chunk;
+  // Starts to fetch it from a server, with InputFile::will_read. It may be unset.
+  std::function<Result<>(const Shape& position)> fetch_chunk;
   // These two are needed only to judge absent chunks.
   std::function<Result<bool>(const Shape& position)> has_chunk;
   // Visits each chunk that exists once, in any order, and takes time only for those.
@@ -57,7 +59,14 @@ Result<Json> read_metadata(const Path& file);
 // Visits the files at any depth, by their paths from the folder. Refuses a link to nothing.
 Result<> for_each_file(const Path& folder, const std::function<Result<>(std::string_view name)>& visit);
 
-// False only if it is known not to be there.
+// False only if it is known not to be there. For optional metadata, a server's denial counts as that, and
+// gives the volume a doubt.
 bool may_exist(const Path& file);
+// The same for a file of chunks, whose absence reads as blank. Here a denial is an error.
+Result<bool> may_hold_chunks(const Path& file);
+// Nothing if that is false.
+Result<std::optional<InputFile>> open_chunks(const Path& file);
+// Whether there is such a folder. On a server, only one of the `markers` in it shows that.
+bool may_be_group(const Path& folder, std::initializer_list<const char*> markers);
 
 }  // namespace microtome::formats::chunks

@@ -8,6 +8,7 @@
 #include "flow/window.h"
 #include "formats/dense.h"
 #include "formats/layers.h"
+#include "formats/chunks/ahead.h"
 
 namespace microtome::formats::chunks {
 namespace {
@@ -288,7 +289,8 @@ Result<> read_view(const Opening& opening, View view, Reader& reader) {
   const bool straddles = !thin && chunk[2] < dims[2] && chunk[2] % kBoxDepth != 0;
   const bool by_layers = chunk[2] > 1 && !by_rows && (straddles ? 2 : 1) * chunks_in(dims[1]) > kept;
   const std::size_t spooled = by_rows && row > kept ? (thin ? 1 : 2) * row : 0;
-  reader.read = MT_TRY(make_reader(opening, std::move(view), budget / (by_layers ? 2 : 1), spooled));
+  ReadBox read = MT_TRY(make_reader(opening, view, budget / (by_layers ? 2 : 1), spooled));
+  reader.read = MT_TRY(fetching_ahead(std::move(view), dims, budget, std::move(read)));
   reader.grain = chunk;
   reader.access = thin && !by_rows ? Access::planes_in_order : Access::any_box;
   if (by_layers) read_by_layers(opening, reader);

@@ -27,14 +27,23 @@ Result<std::optional<Compression>> compression_of(const Json& attributes) {
 
 std::string name_of(const Shape& position) { return fmt::format("{}", fmt::join(position, "/")); }
 
+// Nothing if it is absent.
+Result<std::optional<InputFile>> open_block(const Array& array, const Shape& position) {
+  std::optional<InputFile> file = MT_TRY(chunks::open_chunks(array.folder / name_of(position)));
+  if (!file) return file;
+  if (file->size() > most_compressed(array.chunk_bytes()))
+    return refuse(file->path(), "is too large for one block");
+  file->will_read(0, file->size());
+  return file;
+}
+
 // A block starts with its mode and its own size. At the array's edge, writers may or may not cut it short.
 Result<Bytes> read_block(const Array& array, std::optional<Compression> compression, const Shape& position,
                          Bytes values) {
-  const Path path = array.folder / name_of(position);
-  if (!chunks::may_exist(path)) return Bytes();
-  const InputFile file = MT_TRY(InputFile::open(path));
-  if (file.size() > most_compressed(array.chunk_bytes())) return refuse(path, "is too large for one block");
-  Bytes stored = MT_TRY(file.read(0, file.size()));
+  const std::optional<InputFile> file = MT_TRY(open_block(array, position));
+  if (!file) return Bytes();
+  const Path& path = file->path();
+  Bytes stored = MT_TRY(file->read(0, file->size()));
   ByteReader header(stored.view());
   const std::uint16_t mode = std::byteswap(header.get<std::uint16_t>());
   Shape size(std::byteswap(header.get<std::uint16_t>()));
@@ -61,7 +70,10 @@ Result<Array> describe(const Path& folder, const Json& attributes) try {
   MT_TRY(array.set_order(chunks::fortran_order(array.shape.size())));
   const std::optional<Compression> compression = MT_TRY(compression_of(attributes));
   array.read_chunk = std::bind_front(read_block, array, compression);
-  array.has_chunk = [folder](const Shape& position) { return chunks::may_exist(folder / name_of(position)); };
+  array.fetch_chunk = [array](const Shape& position) {
+    return open_block(array, position).transform([](const auto& /*file*/) {});
+  };
+  array.has_chunk = [folder](const Shape& position) { return chunks::may_hold_chunks(folder / name_of(position)); };
   array.for_each_chunk = [folder](const chunks::ChunkVisitor& visit) {
     return chunks::for_each_file(folder, [&](std::string_view name) {
       const Shape position = parse_numbers<std::uint64_t>(name, "/");

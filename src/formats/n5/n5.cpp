@@ -6,6 +6,7 @@
 #include "formats/space.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
+#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -38,8 +39,14 @@ Result<> find_images(const Path& group, int depth, std::size_t& groups, std::vec
   if (++groups > kMostGroups)
     return refuse(group, "is among too many N5 groups: name the folder of one dataset");
   std::vector<Path> inner;
-  for (const auto& entry : std::filesystem::directory_iterator(group)) {
-    if (entry.is_directory() && !is_litter(entry) && depth < kDeepestGroup) inner.push_back(entry);
+  Result<std::vector<Entry>> entries = entries_of(group);
+  if (!entries && entries.error().code == Code::not_found) {
+    if (!may_exist(group / "s0" / kAttributes))
+      return refuse(group, "is an N5 group that cannot be listed: name the folder of one dataset");
+    entries = std::vector<Entry>(1, {group / "s0", true});
+  }
+  for (const Entry& entry : MT_TRY(entries)) {
+    if (entry.is_folder && depth < kDeepestGroup) inner.push_back(entry.path);
   }
   if (std::ranges::any_of(inner, [](const Path& folder) { return level_of(folder).has_value(); })) {
     images.push_back(group / "s0");
@@ -68,8 +75,8 @@ Result<Path> choose_dataset(const Opening& opening) {
 // A group's attributes hold for the datasets in it, unless those have their own.
 Result<Json> inherited_attributes(const Path& dataset, Watch& watch) {
   Json all = Json::object();
-  Path group = canonical(dataset);
-  for (int depth = 0; depth < 4 && !all.contains("n5"); ++depth, group = group.parent_path()) {
+  Path group = MT_TRY(real_path(dataset));
+  for (int depth = 0; depth < 4 && !all.contains("n5"); ++depth, group = parent_of(group)) {
     if (depth > 0 && may_exist(group / kAttributes)) watch.add(group / kAttributes);
     Json outer = MT_TRY(attributes_of(group));
     outer.update(all);
@@ -93,7 +100,7 @@ Result<Json> transform_of(const Path& dataset, const Json& attributes) {
 // A level may have been copied under another name, or be named through a link or as ".".
 bool is_coarser(const Path& dataset, const Json& attributes) {
   const auto factors = decode<std::vector<double>>(attributes.value("downsamplingFactors", Json()));
-  return level_of(dataset) > 0 || level_of(canonical(dataset)) > 0 ||
+  return level_of(dataset) > 0 || level_of(real_path(dataset).value_or(dataset)) > 0 ||
          (factors && std::ranges::count(*factors, 1) != std::ssize(*factors));
 }
 
@@ -209,8 +216,12 @@ Result<> read_geometry(const Opening& opening, const Json& attributes, const chu
 std::vector<Result<chunks::Array>> coarser_levels(const Path& dataset) {
   std::vector<Result<chunks::Array>> levels;
   for (std::size_t level = 1; level_of(dataset) == 0 && level < kMostLevels; ++level) {
-    const Path folder = (dataset / ".." / fmt::format("s{}", level)).lexically_normal();
-    if (may_exist(folder)) levels.push_back(n5::read_dataset(folder));
+    const Path folder = shown((dataset / ".." / fmt::format("s{}", level)).lexically_normal());
+    if (chunks::may_be_group(folder, {kAttributes})) {
+      levels.push_back(n5::read_dataset(folder));
+    } else if (is_url(folder)) {
+      break;  // Each look takes a round trip.
+    }
   }
   return levels;
 }
@@ -218,13 +229,12 @@ std::vector<Result<chunks::Array>> coarser_levels(const Path& dataset) {
 }  // namespace
 
 bool is_n5(const Path& path) {
-  std::error_code ignored;
   const auto says_so = [](const Path& group) {
     const std::string text = first_bytes(group / kAttributes, 64 * kKiB);
     return text.contains("\"n5\"") || text.contains("\"dataType\"");
   };
   return says_so(path) || says_so(path / "s0") ||
-         (has_extension((path / "").parent_path(), ".n5") && is_directory(path, ignored));
+         (has_extension((path / "").parent_path(), ".n5") && is_folder(path));
 }
 
 Result<Reader> open_n5(const Opening& opening) try {
@@ -242,8 +252,6 @@ Result<Reader> open_n5(const Opening& opening) try {
   return axes.read(opening, std::move(view), std::move(reader), coarser_levels(dataset));
 } catch (const Json::exception& error) {
   return refuse(opening.path, "its N5 attributes are not valid: {}", error.what());
-} catch (const std::filesystem::filesystem_error& error) {
-  return refusal(error.path1(), error.code().message());
 }
 
 }  // namespace microtome::formats

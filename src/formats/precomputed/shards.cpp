@@ -70,15 +70,17 @@ class Shards {
     for (unsigned at = 0; const auto& [axis, bit] : sharding_.code)
       number |= bits_of(position[axis], bit, 1) << at++;
     const Minishard minishard = minishard_of(number);
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (!kept_.contains(minishard)) {
+      lock.unlock();  // A server may be slow.
       Index index = MT_TRY(read_index(minishard));
+      lock.lock();
       if (kept_entries_ > kMostKeptEntries) {
         kept_.clear();
         kept_entries_ = 0;
       }
-      kept_entries_ += index.size() + 4;  // An empty one takes room too.
-      kept_[minishard] = std::move(index);
+      const std::size_t entries = index.size() + 4;  // An empty one takes room too.
+      if (kept_.emplace(minishard, std::move(index)).second) kept_entries_ += entries;
     }
     const Index& index = kept_.at(minishard);
     const auto entry = std::ranges::lower_bound(index, number, {}, &Entry::number);
@@ -126,15 +128,17 @@ class Shards {
   // An index has three rows: the steps between the numbers, the gaps between the chunks, and their lengths.
   [[nodiscard]] Result<Index> read_index(const Minishard& minishard) const {
     const Path path = file_of(minishard.first);
-    if (!chunks::may_exist(path)) return Index();
+    if (!MT_TRY(chunks::may_hold_chunks(path))) return Index();
     const auto damaged = [&] { return refuse(path, "is damaged or truncated: an index cannot be read"); };
     const InputFile file = MT_TRY(InputFile::open(path));
     std::array<std::uint64_t, 2> range{};
+    const std::uint64_t body = std::uint64_t{sizeof range} << sharding_.minishard_bits;
+    if (body <= kMostIndexBytes) file.will_read(0, body);
     MT_TRY(file.read(minishard.second * sizeof range, std::as_writable_bytes(std::span(range))));
     if (range[0] == range[1]) return Index();
-    const std::uint64_t body = std::uint64_t{sizeof range} << sharding_.minishard_bits;
     const std::uint64_t length = range[1] - range[0];
     if (range[0] > file.size() || length < 4 || length > kMostIndexBytes) return damaged();
+    file.will_read(body + range[0], length);
     Bytes stored = MT_TRY(file.read(body + range[0], length));
     // Gzip ends with the size of its content.
     const std::size_t bytes =

@@ -184,6 +184,10 @@ Result<Object> Mount::look(const Path& path, bool is_chunk) {
   return *object;
 }
 
+bool Mount::is_known_file(const Path& path) {
+  return known(key_of(path)).value_or(std::nullopt).value_or(Object{}).kind == Kind::file;
+}
+
 Result<Object> Mount::fetch(const Spool::PiecePtr& piece) {
   const auto load = [&]() -> Result<Object> {
     const std::string& key = piece->key;
@@ -217,6 +221,16 @@ void Mount::start(std::string_view key, const Span& span, bool is_block) {
 
 void Mount::will_read(const Path& path, const Span& span) {
   if (span.first < span.end) start(key_of(path), span, false);
+}
+
+Result<> Mount::will_read_files(const Path& folder) {
+  std::uint64_t bytes = 0;
+  return for_each_file(folder, [&](std::string_view name, const Object& file) {
+    const std::uint64_t count = std::min(file.size, kBlockBytes);
+    bytes += std::max(count, Spool::kLeastPieceBytes);
+    if (count > 0 && bytes < spool_.kept_bytes() / 2) start(key_of(folder / name), {0, count}, true);
+    return Result<>();
+  });
 }
 
 void Mount::read_ahead(const Spool::Piece& block, std::uint64_t size) {
@@ -329,6 +343,15 @@ Result<> Mount::verdict(const Path& path) {
   return {};
 }
 
+Result<std::uint64_t> Mount::stamp_of_tree(const Path& folder) {
+  std::uint64_t sum = 0;
+  MT_TRY(for_each_file(folder, [&](std::string_view name, const Object& file) {
+    sum += mix64(std::hash<std::string_view>()(name) + file.version);
+    return Result<>();
+  }));
+  return sum;
+}
+
 bool Mount::was_denied(const Path& path) {
   const std::string prefix = prefix_of(key_of(path));
   const std::scoped_lock lock(mutex_);
@@ -338,12 +361,11 @@ bool Mount::was_denied(const Path& path) {
 
 // A presigned URL allows only the method that it was made for.
 Result<> Mount::look_again(const Looks& looks) {
-  const Destination nowhere{[](const Span&) { return Result<>(); }, [](ByteView) { return Result<>(); }};
   return parallel_for(looks.size(), kRequestsAtOnce, [&](std::size_t i) -> Result<> {
     const auto& [key, row] = looks[i];
     std::optional<Object> now;
     if (row.origin != Origin::get) now = MT_TRY(noting(key, server_.head(key)));
-    if (!now) now = MT_TRY(noting(key, server_.get(key, Span{0, 1}, nowhere)));
+    if (!now) now = MT_TRY(noting(key, server_.get(key, Span{0, 1}, {})));
     return agree(key, {*now, Origin::get});
   });
 }

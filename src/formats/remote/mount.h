@@ -32,11 +32,14 @@ class Mount {
 
   // If no listing has told, it asks with a GET of the first block, or for a chunk with a HEAD.
   Result<Object> look(const Path& path, bool is_chunk = false);
+  bool is_known_file(const Path& path);  // It makes no request.
   // The refusal of an object that is no file.
   [[nodiscard]] std::unexpected<Error> refuse_object(const Path& path, const Object& object) const;
 
   // Starts to fetch a span with one request.
   void will_read(const Path& path, const Span& span);
+  // The same for the start of each file below a folder, as far as the spool has room.
+  Result<> will_read_files(const Path& folder);
   // What `will_read` has not named is fetched in blocks, further ahead the longer the reads run in order.
   Result<> read(const Path& path, std::uint64_t size, std::uint64_t offset, std::span<std::byte> out);
   // While the result lives, the last so many pieces that were fetched stay in the spool.
@@ -48,6 +51,7 @@ class Mount {
   Result<bool> list(const Path& folder);
   // Visits the files below it by their paths from there: all, or without a listing those looked at so far.
   Result<> for_each_file(const Path& folder, const std::function<Result<>(std::string_view, const Object&)>&);
+  Result<std::uint64_t> stamp_of_tree(const Path& folder);  // Of those files' names and versions.
 
   // The first failure at or below a path. It makes no request.
   Result<> verdict(const Path& path);

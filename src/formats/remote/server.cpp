@@ -172,9 +172,15 @@ Result<Object> Server::get(std::string_view key, std::optional<Span> span, const
     std::optional<Announced> body;
     std::uint64_t received = 0;
     Bytes unannounced;
+    std::optional<Reply> unwanted;
     const auto receive = [&](const Reply& reply, ByteView bytes) -> Result<> {
       answered_ = true;
       if (received == 0) body = MT_TRY(announced(reply, span));
+      if (body && !destination.add) {
+        size = body->size;
+        unwanted = {reply.status, reply.headers, {}};
+        return reply.status == 200 && !bytes.empty() ? fail(Code::superseded, "enough") : Result<>();
+      }
       if (received == 0 && body) MT_TRY(destination.begin(body->span));
       received += bytes.size();
       if (body && received > body->span.end - body->span.first)
@@ -186,13 +192,14 @@ Result<Object> Server::get(std::string_view key, std::optional<Span> span, const
       unannounced.append(bytes);
       return {};
     };
-    Reply reply = MT_TRY(http_.send(request, receive));
-    if (!reply.ok()) return reply;
-    if (received == 0) MT_TRY(receive(reply, {}));
+    Result<Reply> reply = http_.send(request, receive);
+    if (reply && reply->ok() && received == 0) MT_TRY(receive(*reply, {}));
+    if (unwanted) return *std::move(unwanted);
+    if (!reply || !reply->ok()) return reply;
     if (body && received < body->span.end - body->span.first)
       return fail(Code::unavailable, "the server's answer was cut short");
     size = body ? body->size : received;
-    if (body) return reply;
+    if (body || !destination.add) return reply;
     MT_TRY(destination.begin({0, size}));
     MT_TRY(destination.add(unannounced.view()));
     return reply;

@@ -3,8 +3,6 @@
 namespace microtome::formats::remote {
 namespace {
 constexpr std::uint64_t kSegments = 16;
-// A piece takes memory too, so a tiny one counts as this much. It leaves a hole in its file.
-constexpr std::uint64_t kLeastPieceBytes = 64 * kKiB;
 }  // namespace
 
 Spool::PiecePtr Spool::find_locked(std::string_view key, const Span& span) const {

@@ -27,8 +27,12 @@ class Spool {
   };
   using PiecePtr = std::shared_ptr<Piece>;
 
+  // A piece takes memory too, so a tiny one counts as this much. It leaves a hole in its file.
+  static constexpr std::uint64_t kLeastPieceBytes = 64 * kKiB;
+
   // It keeps at least the last `kept_bytes`.
   explicit Spool(std::uint64_t kept_bytes) : kept_bytes_(kept_bytes) {}
+  [[nodiscard]] std::uint64_t kept_bytes() const { return kept_bytes_; }
 
   // A piece that has all of the span, or null.
   PiecePtr find(std::string_view key, const Span& span);

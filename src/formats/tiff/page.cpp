@@ -25,14 +25,16 @@ bool is_jpeg_2000(std::uint16_t compression) { return std::ranges::count(kJpeg20
 // An open file, and the first thing that libtiff complained of.
 class Handle {
  public:
-  // Modes include "m", for no mapping: a mapped file that shrinks would crash the process.
   // `file` must outlive it.
-  Handle(const InputFile& file, const char* mode) : path_(file.path()) {
+  Handle(const InputFile& file, const char* mode) : file_(file), path_(file.path()) {
     TIFFOpenOptions* options = TIFFOpenOptionsAlloc();
     TIFFOpenOptionsSetMaxSingleMemAlloc(options, kMaxAllocationBytes);
     TIFFOpenOptionsSetErrorHandlerExtR(options, note, &error_);
     TIFFOpenOptionsSetWarningHandlerExtR(options, note, &warning_);
-    tiff_ = TIFFFdOpenExt(file.descriptor(), path_.c_str(), mode, options);
+    tiff_ = TIFFClientOpenExt(
+        path_.c_str(), mode, this, read, [](void*, void*, tmsize_t) { return tmsize_t{-1}; }, seek,
+        [](void*) { return 0; }, [](void* self) { return static_cast<Handle*>(self)->file_.size(); }, nullptr,
+        nullptr, options);
     TIFFOpenOptionsFree(options);
   }
   Handle(const Handle&) = delete;
@@ -67,6 +69,22 @@ class Handle {
     return 1;
   }
 
+  static tmsize_t read(void* context, void* out, tmsize_t wanted) {
+    Handle& self = *static_cast<Handle*>(context);
+    if (self.offset_ >= self.file_.size()) return 0;
+    const std::size_t count = std::min<std::uint64_t>(wanted, self.file_.size() - self.offset_);
+    if (!self.file_.read(self.offset_, {static_cast<std::byte*>(out), count})) return -1;
+    self.offset_ += count;
+    return static_cast<tmsize_t>(count);
+  }
+
+  static toff_t seek(void* context, toff_t offset, int whence) {
+    Handle& self = *static_cast<Handle*>(context);
+    return self.offset_ = offset + (whence == SEEK_SET ? 0 : whence == SEEK_CUR ? self.offset_ : self.file_.size());
+  }
+
+  const InputFile& file_;
+  std::uint64_t offset_ = 0;
   const Path& path_;
   std::string error_;
   std::string warning_;

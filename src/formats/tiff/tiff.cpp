@@ -6,6 +6,7 @@
 #include "formats/numbering/folder.h"
 #include "formats/tiff/array.h"
 #include "formats/tiff/pixels.h"
+#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -213,8 +214,7 @@ Result<Reader> open_tiff_file(const Opening& opening, const Path& file, Reader r
 }
 
 bool is_tiff(const Path& path) {
-  std::error_code ignored;
-  if (is_directory(path, ignored)) {
+  if (is_folder(path)) {
     // Beside numbered pictures, a lone TIFF of one page is a preview.
     const std::vector<Path> files = files_named(path, named_as_tiff);
     return !files.empty() && (has_numbered_series(files) || !is_pictures(path) ||
@@ -236,9 +236,8 @@ bool is_tiff_stack(const Path& file) {
 }
 
 Result<Reader> open_tiff(const Opening& opening) {
-  std::error_code ignored;
   const auto& [path, options, series, watch] = opening;
-  if (is_directory(path, ignored)) {
+  if (is_folder(path)) {
     const std::vector<Path> files = options.files.empty() ? files_named(path, named_as_tiff) : options.files;
     if (files.empty() || options.depth == DepthAxis::files || !std::ranges::all_of(files, tiff::is_ndtiff))
       return open_numbered(opening);

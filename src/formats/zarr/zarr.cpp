@@ -6,6 +6,7 @@
 #include "formats/frames.h"
 #include "formats/text.h"
 #include "formats/zarr/metadata.h"
+#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -17,10 +18,7 @@ using zarr::View;
 
 // The functions here may throw Json::exception.
 
-bool has(const Path& folder, std::string_view name) {
-  std::error_code ignored;
-  return exists(folder / name, ignored);
-}
+bool has(const Path& folder, std::string_view name) { return is_there(folder / name); }
 
 // Version 0.5 moved them into zarr.json, under "ome".
 Result<Json> attributes_of(const Path& folder) {
@@ -34,7 +32,7 @@ Result<Json> attributes_of(const Path& folder) {
 // bioformats2raw puts its images in groups named 0, 1 and so on.
 Result<Path> image_group(const Opening& opening) {
   if (!MT_TRY(attributes_of(opening.path)).contains("bioformats2raw.layout")) return opening.path;
-  for (std::size_t i = 0; has(opening.path, std::to_string(i)); ++i) {
+  for (std::size_t i = 0; chunks::may_be_group(opening.path / std::to_string(i), {".zattrs", "zarr.json"}); ++i) {
     opening.series.push_back({std::to_string(i), "OME-Zarr image"});
   }
   if (opening.series.empty()) return refuse(opening.path, "holds no image: name the folder of one");
@@ -104,8 +102,7 @@ Result<Json> choose_image(const Opening& opening, const Path& folder, const Json
 // groups.
 bool is_listed_as_labels(const Path& array) {
   constexpr int kDeepest = 4;
-  std::error_code ignored;
-  const Path folder = canonical(array, ignored);
+  const Path folder = real_path(array).value_or("");
   Path group = folder.parent_path();
   for (int depth = 1; depth < kDeepest && group.filename() != "labels"; ++depth) group = group.parent_path();
   if (group.filename() != "labels") return false;
@@ -129,16 +126,14 @@ bool lists_level(const Path& group, const Json& image, const Path& level) {
   return std::any_of(datasets.begin(), datasets.end(), [&](const Json& dataset) {
     return dataset.contains("path") && dataset["path"].is_string() &&
            (group / Path(dataset["path"].get<std::string>()).relative_path() / "").lexically_normal() ==
-               level / "";
+               (level / "").lexically_normal();
   });
 }
 
 // For an array that is named without its group. A level's path may be as deep as "scale0/image".
 Result<Parent> find_parent(const Array& level, Watch& watch) {
-  std::error_code error;
-  const Path folder = canonical(level.folder, error);
-  if (error) return refuse_unseen(level.folder, error.value());
-  for (const Path& group : {folder.parent_path(), folder.parent_path().parent_path()}) {
+  const Path folder = MT_TRY(real_path(level.folder));
+  for (const Path& group : {parent_of(folder), parent_of(parent_of(folder))}) {
     for (const char* name : {".zattrs", "zarr.json"}) {
       if (may_exist(group / name)) watch.add_unlisted(group / name);
     }
@@ -147,7 +142,7 @@ Result<Parent> find_parent(const Array& level, Watch& watch) {
       if (lists_level(group, image, folder))
         return Parent{attributes, MT_TRY(zarr::image_axes(group, attributes, image))};
     }
-    if (group == folder.parent_path() &&
+    if (group == parent_of(folder) &&
         (attributes.contains("multiscales") || attributes.contains("image-label")))
       return Parent{attributes, {}};
   }
@@ -234,9 +229,8 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
 }  // namespace
 
 bool is_zarr(const Path& path) {
-  std::error_code ignored;
   return has(path, ".zattrs") || has(path, ".zarray") || has(path, ".zgroup") || has(path, "zarr.json") ||
-         (has_extension((path / "").parent_path(), ".zarr") && is_directory(path, ignored));
+         (has_extension((path / "").parent_path(), ".zarr") && is_folder(path));
 }
 
 Result<Reader> open_zarr(const Opening& opening) try {
