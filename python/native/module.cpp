@@ -187,7 +187,9 @@ Stored ingest_path(const std::shared_ptr<Client>& owner, const std::string& name
   const auto work = [=, client = for_any_thread(owner)](const TransferOptions& options) -> Result<ScanInfo> {
     IngestOptions how = wanted;
     static_cast<TransferOptions&>(how) = options;
-    const auto source = MT_TRY(formats::open_input(path, open));
+    OpenOptions reading = open;
+    reading.stop = options.stop;
+    const auto source = MT_TRY(formats::open_input(path, reading));
     client::note_what_file_states(source->volume(), how);
     return client->ingest(name, *source, how);
   };

@@ -5,5 +5,5 @@ find_path(OPENJPEG_INCLUDE_DIR openjpeg.h PATH_SUFFIXES openjpeg-2.5 REQUIRED)
 
 microtome_module(formats mt_base mt_geometry)
 target_include_directories(mt_formats SYSTEM PRIVATE ${GDCM_INCLUDE_DIR} ${NIFTI_INCLUDE_DIR} ${OPENJPEG_INCLUDE_DIR})
-target_link_libraries(mt_formats PRIVATE mt_reference
+target_link_libraries(mt_formats PRIVATE mt_reference CURL::libcurl
   blosc bz2 charls gdcmjpeg8 gdcmjpeg12 gdcmjpeg16 jpeg lz4 lzma nifti2 openjp2 png tiff utf8proc zip zstd)

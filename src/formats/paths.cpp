@@ -11,7 +11,7 @@ using remote::Mount;
 using remote::Url;
 
 bool is_object(const Path& url) {
-  const auto object = Mount::of(url).and_then([&](const auto& mount) { return mount->look(url); });
+  const auto object = remote::look_at_url(url);
   return object && object->kind == remote::Object::Kind::file;
 }
 

@@ -79,7 +79,7 @@ struct Look {
 };
 
 Result<Look> look_at_object(const Path& url) {
-  const remote::Object object = MT_TRY(MT_TRY(remote::Mount::of(url))->look(url));
+  const remote::Object object = MT_TRY(remote::look_at_url(url));
   if (object.kind != remote::Object::Kind::file) return Look{};
   return Look{mix64(std::hash<std::string>()(shown(url)) + object.version), 1};
 }

@@ -81,9 +81,7 @@ class Walk {
         volume.bytes += file.size;
         return Result<>();
       };
-      // Its reader meets any failure again, and reports it.
-      std::ignore = formats::remote::Mount::of(path).and_then(
-          [&](const auto& mount) { return mount->for_each_file(path, count); });
+      if (const auto mount = formats::remote::Mount::of(path)) std::ignore = (*mount)->for_each_file(path, count);
       if (!formats::is_folder(path / "labels")) return;
       for (const formats::Entry& entry : entries_in(path / "labels")) {
         if (entry.is_folder && is_zarr_image(entry.path)) visit_url(entry.path);

@@ -168,7 +168,7 @@ bool may_be_group(const Path& folder, std::initializer_list<const char*> markers
 
 bool may_exist(const Path& file) {
   if (is_url(file)) {
-    const auto object = remote::Mount::of(file).and_then([&](const auto& mount) { return mount->look(file); });
+    const auto object = remote::look_at_url(file);
     return !object || (object->kind != Kind::absent && object->kind != Kind::denied);
   }
   std::error_code error;

@@ -70,8 +70,9 @@ Result<Array> describe(const Path& folder, const Json& attributes) try {
   MT_TRY(array.set_order(chunks::fortran_order(array.shape.size())));
   const std::optional<Compression> compression = MT_TRY(compression_of(attributes));
   array.read_chunk = std::bind_front(read_block, array, compression);
-  array.fetch_chunk = [array](const Shape& position) {
-    return open_block(array, position).transform([](const auto& /*file*/) {});
+  array.fetch_chunk = [array](const Shape& position) -> Result<> {
+    MT_TRY(open_block(array, position));
+    return {};
   };
   array.has_chunk = [folder](const Shape& position) { return chunks::may_hold_chunks(folder / name_of(position)); };
   array.for_each_chunk = [folder](const chunks::ChunkVisitor& visit) {

@@ -2,6 +2,7 @@
 #include "formats/chunks/axes.h"
 #include "formats/precomputed/scale.h"
 #include "formats/space.h"
+#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -21,7 +22,7 @@ Result<Reader> open_precomputed(const Opening& opening) try {
   if (scales.empty() || scales.size() > kMostScales) return refuse(file, "lists {} scales", scales.size());
   std::ranges::sort(scales, {}, [](const Json& scale) { return scale.at("resolution").get<Vec3>(); });
   chunks::View view{MT_TRY(naming(file, precomputed::read_scale(opening.path, info, scales[0])))};
-  if (!chunks::may_exist(view.array.folder))
+  if (!is_url(view.array.folder) && !chunks::may_exist(view.array.folder))
     return refuse(view.array.folder, "is missing, and is the finest scale: the copy may be incomplete");
   opening.watch.add_tree(view.array.folder);
 

@@ -51,10 +51,10 @@ struct Files {
     return name == name_of(position) ? std::optional(position) : std::nullopt;
   }
 
-  [[nodiscard]] std::optional<Place> find(const Shape& position) const {
+  [[nodiscard]] Result<std::optional<Place>> find(const Shape& position) const {
     for (const auto& [ending, compression] : kEndings) {
       Path file = array.folder / name_of(position).append(ending);
-      if (chunks::may_exist(file)) return Place{std::move(file), compression};
+      if (MT_TRY(chunks::may_hold_chunks(file))) return Place{std::move(file), compression};
     }
     return std::nullopt;
   }
@@ -63,7 +63,7 @@ struct Files {
     return chunks::for_each_file(array.folder, [&](std::string_view name) -> Result<> {
       const std::optional<Shape> position = position_of(name.substr(0, name.find('.')));
       if (!position) return {};
-      const std::optional<Place> place = find(*position);
+      const std::optional<Place> place = MT_TRY(find(*position));
       if (!place)
         return refuse(array.folder / name, "has an ending that is not read; .gz, .zstd, .xz and .bz2 are");
       if (place->file != array.folder / name)
@@ -74,15 +74,20 @@ struct Files {
   }
 };
 
+Result<InputFile> open_chunk(const Encoding& encoding, const Place& place) {
+  InputFile file = MT_TRY(InputFile::open(place.file));
+  const std::uint64_t bytes = place.bytes.value_or(file.size());
+  if (bytes > most_compressed(encoding.most_bytes())) return refuse(place.file, "is too large for one chunk");
+  file.will_read(place.offset, bytes);
+  return file;
+}
+
 Result<Bytes> read_chunk(const Array& array, const Encoding& encoding, const Finder& find,
                          const Shape& position, Bytes values) {
   const std::optional<Place> place = MT_TRY(find(position));
   if (!place) return Bytes();
-  const InputFile file = MT_TRY(InputFile::open(place->file));
-  const std::uint64_t bytes = place->bytes.value_or(file.size());
-  if (bytes > most_compressed(encoding.most_bytes()))
-    return refuse(place->file, "is too large for one chunk");
-  Bytes stored = MT_TRY(file.read(place->offset, bytes));
+  const InputFile file = MT_TRY(open_chunk(encoding, *place));
+  Bytes stored = MT_TRY(file.read(place->offset, place->bytes.value_or(file.size())));
   const Shape size = array.size_at(position);
   values.resize(static_cast<std::size_t>(chunks::product(size)) * sample_bytes(array.sample));
   MT_TRY(naming(place->file, encoding.decode(place->compression, std::move(stored), size, values.span())));
@@ -130,6 +135,10 @@ Result<Array> read_scale(const Path& folder, const Json& info, const Json& scale
   const Finder find =
       MT_TRY(sharding.is_null() ? find_in_files(array, scale) : find_in_shards(array, sharding));
   array.read_chunk = std::bind_front(read_chunk, array, encoding, find);
+  array.fetch_chunk = [encoding, find](const Shape& position) -> Result<> {
+    if (const std::optional<Place> place = MT_TRY(find(position))) MT_TRY(open_chunk(encoding, *place));
+    return {};
+  };
   array.has_chunk = [find](const Shape& position) -> Result<bool> {
     return MT_TRY(find(position)).has_value();
   };

@@ -103,4 +103,6 @@ class Mount {
   Pool pool_{kRequestsAtOnce};
 };
 
+inline Result<Object> look_at_url(const Path& url) { return MT_TRY(Mount::of(url))->look(url); }
+
 }  // namespace microtome::formats::remote

@@ -138,7 +138,7 @@ Result<Request> Server::request_for(std::string_view key, std::string_view query
 Result<Reply> Server::persist(std::string_view key, std::string_view query, const Attempt& attempt) {
   for (unsigned count = 1;; ++count) {
     const Result<Request> request = request_for(key, query);
-    Result<Reply> reply = request.and_then(attempt);
+    Result<Reply> reply = request ? attempt(*request) : std::unexpected(request.error());
     std::string retry_after;
     if (reply) {
       answered_ = true;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "formats/text.h"
+#include "formats/paths.h"
 
 namespace microtome::formats::zarr {
 namespace {
@@ -69,11 +70,10 @@ Result<> set_separator(const std::string& separator, StoredArray& array) {
 
 // Before Zarr had a field for the separator, OME-Zarr 0.2 nested its chunks in folders without saying so.
 bool has_nested_chunks(const Path& folder) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error); !error && entry != end(entry);
-       entry.increment(error)) {
-    if (!parse_numbers<std::uint64_t>(entry->path().filename().native(), ".").empty())
-      return entry->is_directory(error);
+  const Result<std::vector<Entry>> entries = entries_of(folder, false);
+  if (!entries) return is_there(folder / "0/0/0/0/0");
+  for (const Entry& entry : *entries) {
+    if (!parse_numbers<std::uint64_t>(entry.path.filename().native(), ".").empty()) return entry.is_folder;
   }
   return false;
 }

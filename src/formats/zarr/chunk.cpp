@@ -19,8 +19,6 @@ struct Range {
 
 Result<Bytes> decode_chunk(const StoredArray& array, const InputFile& file, const Range& range, Bytes room) {
   const std::size_t size = array.chunk_bytes();
-  if (range.bytes > most_compressed(array.codecs.filtered_bytes(size)))
-    return refuse(file.path(), "is too large for one chunk");
   Bytes bytes = array.codecs.needs_room() ? Bytes() : std::exchange(room, {});
   bytes.resize(range.bytes);
   MT_TRY(file.read(range.offset, bytes.span()));
@@ -43,7 +41,9 @@ std::uint64_t index_bytes(const StoredArray& array) {
 
 Result<std::uint64_t> index_offset(const StoredArray& array, const InputFile& shard) {
   MT_TRY(shard.expect(0, index_bytes(array)));
-  return array.index_first ? 0 : shard.size() - index_bytes(array);
+  const std::uint64_t offset = array.index_first ? 0 : shard.size() - index_bytes(array);
+  shard.will_read(offset, index_bytes(array));
+  return offset;
 }
 
 // Checks a shard's index, and visits the chunks in it.
@@ -89,7 +89,7 @@ Result<std::optional<Stored>> find_chunk(const StoredArray& array, const Shape& 
     slot = slot * chunks_along(array, axis) + position[axis] % chunks_along(array, axis);
   }
   const Path path = array.folder / key_text(array, key);
-  if (!chunks::may_exist(path)) return std::nullopt;
+  if (!MT_TRY(chunks::may_hold_chunks(path))) return std::nullopt;
   InputFile file = MT_TRY(InputFile::open(path));
   Range range{0, file.size()};
   if (array.sharded) {
@@ -100,8 +100,18 @@ Result<std::optional<Stored>> find_chunk(const StoredArray& array, const Shape& 
   return Stored{std::move(file), range};
 }
 
+// The same, for one that will be read.
+Result<std::optional<Stored>> open_chunk(const StoredArray& array, const Shape& position) {
+  std::optional<Stored> stored = MT_TRY(find_chunk(array, position));
+  if (!stored) return stored;
+  if (stored->range.bytes > most_compressed(array.codecs.filtered_bytes(array.chunk_bytes())))
+    return refuse(stored->file.path(), "is too large for one chunk");
+  stored->file.will_read(stored->range.offset, stored->range.bytes);
+  return stored;
+}
+
 Result<Bytes> read_chunk(const StoredArray& array, const Shape& position, Bytes room) {
-  const std::optional<Stored> stored = MT_TRY(find_chunk(array, position));
+  const std::optional<Stored> stored = MT_TRY(open_chunk(array, position));
   return stored ? decode_chunk(array, stored->file, stored->range, std::move(room)) : Bytes();
 }
 
@@ -122,6 +132,10 @@ Result<> for_each_chunk(const StoredArray& array, const ChunkVisitor& visit) {
 Array with_chunks(const StoredArray& stored) {
   Array array = static_cast<const Array&>(stored);
   array.read_chunk = std::bind_front(read_chunk, stored);
+  array.fetch_chunk = [stored](const Shape& position) -> Result<> {
+    MT_TRY(open_chunk(stored, position));
+    return {};
+  };
   array.has_chunk = std::bind_front(has_chunk, stored);
   array.for_each_chunk = std::bind_front(for_each_chunk, stored);
   return array;
