@@ -95,7 +95,7 @@ Result<> locate_chunks(const View& view, const Dims& dims) {
     const std::uint64_t count = std::min(kLocatedAtOnce, chunks.count() - first);
     // Neighbours wait for the index of one shard, so they are taken far apart.
     MT_TRY(parallel_for(pool, count, remote::kRequestsAtOnce, [&](std::size_t i) -> Result<> {
-      MT_TRY(view.array.has_chunk(chunks.position(first + (i * kLargePrime % count))));
+      std::ignore = MT_TRY(view.array.has_chunk(chunks.position(first + (i * kLargePrime % count))));
       return {};
     }));
   }
