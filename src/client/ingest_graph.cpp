@@ -14,6 +14,7 @@
 #include "flow/pipeline.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
+#include "base/reads_ahead.h"
 
 namespace microtome::client {
 namespace {
@@ -251,6 +252,7 @@ class IngestGraph {
 
 Result<> encode_pass(Source& source, const ScanInfo& info, const Planes& read, const PassOutput& output,
                      const IngestOptions& options) {
+  if (auto* ahead = dynamic_cast<ReadsAhead*>(&source)) ahead->reads_end_before(read.end);
   return IngestGraph(source, info, read, output, options).run();
 }
 

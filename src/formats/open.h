@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -65,6 +66,8 @@ struct OpenOptions {
   std::size_t memory_bytes = 384 * kMiB;
   std::size_t threads = usable_cores();
   std::stop_token stop{};  // It ends any wait for a server, now or in the source's reads.
+  // Set by the functions below: the plane before which the source's reads will end, as far as is known.
+  std::shared_ptr<std::atomic<std::uint32_t>> end_plane{};
 };
 
 // One of the volumes in a DICOM folder, or in another container of several.

@@ -384,7 +384,7 @@ def test_other_writers_files_read_from_a_real_server_as_from_a_disk(cluster, tmp
                 return next(names)
 
         with ThreadPoolExecutor(4) as pool:
-            assert not list(itertools.chain(*pool.map(differences, cases)))
+            assert "\n".join(map(str, itertools.chain(*pool.map(differences, cases)))) == ""
         wrong = KEYS | {"AWS_SECRET_ACCESS_KEY": "wrong"}
         assert "SignatureDoesNotMatch" in site.refusal(f"s3://scans/{written.name}", **wrong)
         assert "denied" in site.refusal("s3://scans/ready")

@@ -54,17 +54,21 @@ class Numbering {
 
 class Fetcher {
  public:
-  Fetcher(const std::shared_ptr<remote::Mount>& mount, View view, const Dims& dims, std::size_t ahead_bytes)
+  Fetcher(const std::shared_ptr<remote::Mount>& mount, View view, const Dims& dims, const OpenOptions& options)
       : chunks_(std::move(view), dims),
-        ahead_(std::clamp(ahead_bytes / chunks_.view().array.chunk_bytes(), kLeastAhead, kMostAhead)),
+        depth_(chunks_.view().chunk_dims(dims)[2]),
+        end_plane_(options.end_plane),
+        ahead_(std::clamp(options.memory_bytes / chunks_.view().array.chunk_bytes(), kLeastAhead, kMostAhead)),
         // A box may straddle two layers, and the next layer of boxes starts in the second.
-        reach_((((kBoxDepth - 1) / chunks_.view().chunk_dims(dims)[2]) + 2) * chunks_.layer()),
+        reach_((((kBoxDepth - 1) / depth_) + 2) * chunks_.layer()),
         kept_(remote::Mount::keep(mount, static_cast<std::int64_t>(reach_ + (2 * ahead_)))) {}
 
   void advance(const Box& box) {
     const auto [low, high] = chunks_.view().chunks_of(box);
     const std::uint64_t first = chunks_.number(low);
-    const std::uint64_t end = std::min(chunks_.number(high) + 1 + ahead_, chunks_.count());
+    const std::uint64_t layers = ((end_plane_ ? end_plane_->load() : UINT32_MAX) + depth_ - 1) / depth_;
+    const std::uint64_t end =
+        std::min({chunks_.number(high) + 1 + ahead_, layers * chunks_.layer(), chunks_.count()});
     const std::scoped_lock lock(mutex_);
     // A new pass has begun. Boxes come from several threads, so its first may be in any row.
     if (first > next_ || first + (2 * (reach_ + ahead_)) < next_) next_ = first - (first % chunks_.layer());
@@ -76,6 +80,8 @@ class Fetcher {
 
  private:
   const Numbering chunks_;
+  const std::uint64_t depth_;  // Of a chunk.
+  const std::shared_ptr<const std::atomic<std::uint32_t>> end_plane_;
   const std::uint64_t ahead_;
   const std::uint64_t reach_;
   const std::shared_ptr<void> kept_;
@@ -102,10 +108,10 @@ Result<> locate_chunks(const View& view, const Dims& dims) {
   return {};
 }
 
-Result<ReadBox> fetching_ahead(View view, const Dims& dims, std::size_t ahead_bytes, ReadBox read) {
+Result<ReadBox> fetching_ahead(View view, const Dims& dims, const OpenOptions& options, ReadBox read) {
   if (!is_url(view.array.folder) || !view.array.fetch_chunk) return read;
   const auto mount = MT_TRY(remote::Mount::of(view.array.folder));
-  return [fetcher = std::make_shared<Fetcher>(mount, std::move(view), dims, ahead_bytes),
+  return [fetcher = std::make_shared<Fetcher>(mount, std::move(view), dims, options),
           read = std::move(read)](const Box& box, std::span<std::byte> voxels) {
     fetcher->advance(box);
     return read(box, voxels);

@@ -9,6 +9,6 @@ namespace microtome::formats::chunks {
 Result<> locate_chunks(const View& view, const Dims& dims);
 
 // Wraps `read` so that chunks are fetched ahead of its boxes, and stay until the last box that needs them.
-Result<ReadBox> fetching_ahead(View view, const Dims& dims, std::size_t ahead_bytes, ReadBox read);
+Result<ReadBox> fetching_ahead(View view, const Dims& dims, const OpenOptions& options, ReadBox read);
 
 }  // namespace microtome::formats::chunks

@@ -290,7 +290,7 @@ Result<> read_view(const Opening& opening, View view, Reader& reader) {
   const bool by_layers = chunk[2] > 1 && !by_rows && (straddles ? 2 : 1) * chunks_in(dims[1]) > kept;
   const std::size_t spooled = by_rows && row > kept ? (thin ? 1 : 2) * row : 0;
   ReadBox read = MT_TRY(make_reader(opening, view, budget / (by_layers ? 2 : 1), spooled));
-  reader.read = MT_TRY(fetching_ahead(std::move(view), dims, budget, std::move(read)));
+  reader.read = MT_TRY(fetching_ahead(std::move(view), dims, opening.options, std::move(read)));
   reader.grain = chunk;
   reader.access = thin && !by_rows ? Access::planes_in_order : Access::any_box;
   if (by_layers) read_by_layers(opening, reader);

@@ -9,6 +9,7 @@
 #include "formats/dicom/inflated.h"
 #include "formats/dicom/palette.h"
 #include "formats/dicom/series.h"
+#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -22,8 +23,7 @@ using dicom::Tag;
 bool named_as_dicom(const Path& path) { return has_extension(path, ".dcm") || has_extension(path, ".ima"); }
 
 Result<std::vector<Path>> files_in(const Path& path) {
-  std::error_code ignored;
-  if (is_directory(path, ignored)) return list_files(path, Depth::with_subfolders);
+  if (is_folder(path)) return list_files(path, Depth::with_subfolders);
   if (lower(path.filename().native()) == "dicomdir")
     return list_files(path.parent_path() / ".", Depth::with_subfolders);
   return std::vector{path};
