@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from microtome._axes import find_axes
+from microtome._layers import Frame, Layers, Span, chunk_edges
 from microtome._scan import Scan
 from microtome._types import DTYPES, ArrayOptions, display_window, refusing, text
 from microtome._wholeness import ABSENT_CHUNKS, absent_chunks_doubt, check_whole, defined_piece, lacks_chunks
@@ -145,7 +146,7 @@ def _is_pipe(array: Any) -> bool:
 class ArraySource:
     """Reads the array piece by piece, so that a lazy one (dask, zarr, h5py) is never whole in memory."""
 
-    def __init__(self, array: Any, options: ArrayOptions) -> None:
+    def __init__(self, array: Any, options: ArrayOptions, memory_bytes: int) -> None:
         if not all(hasattr(array, part) for part in ("shape", "dtype", "__getitem__")):
             raise InvalidError(f"expected a path or an array, not {type(array).__name__}")
         if unknown := options.keys() - ArrayOptions.__optional_keys__:
@@ -170,6 +171,8 @@ class ArraySource:
         self.any_box = isinstance(array, np.ndarray)  # Others may not be thread-safe.
         self.fingerprint = text(options.get("fingerprint") or "", "fingerprint")
         self.reread = not (options.get("read_once") or _is_pipe(array))
+        self._layers = self._own_layers(memory_bytes)
+        self._reads = 0
         self._given: set[tuple[int, ...]] = set()
         self._failure: BaseException | None = None
         try:
@@ -181,14 +184,16 @@ class ArraySource:
         self, start: list[int], size: list[int], time: int, channel: int
     ) -> tuple[memoryview, list[str]] | None:
         """Runs on the ingest's threads, so an exception is kept for the caller's."""
-        spans = {
-            "t": (time, 1),
-            "c": (channel, 1),
-            **dict(zip("xyz", zip(start, size, strict=True), strict=True)),
-        }
+        x, y, z = zip(start, size, strict=True)
         key = (time, channel, *start, *size)
         try:
-            voxels = self._box(spans).data.cast("B")
+            if self._layers:
+                self._reads += 1
+                # The first box is read twice at once to find a stream, which this is not.
+                box = self._layers.planes((time, channel), *z, again=self._reads == 2 and key in self._given)
+            else:
+                box = self._box((time, channel), z, y, x)
+            voxels = box.data.cast("B")
             self._given.add(key)
             return voxels, self._doubts
         except BaseException as error:
@@ -211,8 +216,15 @@ class ArraySource:
             return
         raise self._failure
 
-    def _box(self, spans: dict[str, tuple[int, int]]) -> NDArray[Any]:
-        """`spans` has the start and size along the axis of each letter."""
+    def _own_layers(self, memory_bytes: int) -> Layers | None:
+        if self.any_box or isinstance(self._array, Scan) or not (edges := chunk_edges(self._array, self._shape)):
+            return None
+        zyx = [edges[self._axes[letter]] for letter in "zyx"]
+        voxel = np.dtype((DTYPES[self._type], (3,) if self._type == "rgb8" else ()))
+        return Layers(self._box, zyx, voxel, memory_bytes) if Layers.help_with(zyx, voxel, memory_bytes) else None
+
+    def _box(self, frame: Frame, z: Span, y: Span, x: Span) -> NDArray[Any]:
+        spans = {"t": (frame[0], 1), "c": (frame[1], 1), "z": z, "y": y, "x": x}
         by_axis = {axis: spans[letter] for letter, axis in self._axes.items() if letter in spans}
         parts = [by_axis.get(axis, (0, side)) for axis, side in enumerate(self._shape)]
         firsts = _first_indices(self._array, len(parts))

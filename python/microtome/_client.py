@@ -306,7 +306,7 @@ class Client:
                     name, path_bytes(data), nodes.open_options(options), how, *transfer
                 )
         else:
-            source = ArraySource(data, options)  # type: ignore[arg-type]
+            source = ArraySource(data, options, transfer[0] // 4)  # type: ignore[arg-type]
             with source.raising_its_failure(), _naming_keywords():
                 stored, _held = nodes.client.ingest_array(
                     name,

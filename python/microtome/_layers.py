@@ -26,7 +26,9 @@ def chunk_edges(array: Any, shape: tuple[int, ...]) -> list[list[int]] | None:
         origin = layout.grid_origin or shifts
         shifts = [first - (at or 0) for first, at in zip(array.domain.inclusive_min, origin, strict=True)]
     else:
-        chunks = getattr(array, "chunks", None) or getattr(array, "encoding", {}).get("chunks")
+        chunks = getattr(array, "chunks", None)
+        if chunks is None and isinstance(encoding := getattr(array, "encoding", None), dict):
+            chunks = encoding.get("chunks")
     if not isinstance(chunks, tuple | list) or len(chunks) != len(shape) or not all(chunks):
         return None
     edges = []
@@ -98,4 +100,4 @@ class Layers:
         for y, rows in _runs(along_y, area // self._plane[1]):
             for x, columns in _runs(along_x, area // rows):
                 box = self._read(frame, (z, end - z), (y, rows), (x, columns))
-                self._layer()[:, y : y + rows, x : x + columns] = box
+                self._layer()[:, y : y + rows, x : x + columns] = box.reshape(-1, rows, columns, *self._voxel.shape)

@@ -11,6 +11,7 @@
 #include "formats/text.h"
 #include "formats/paths.h"
 #include "formats/remote/mount.h"
+#include "base/reads_ahead.h"
 
 namespace microtome::formats {
 namespace {
@@ -47,10 +48,13 @@ void add_doubts_from_reads(const Source& source, Volume& volume) {
   }
 }
 
-class ReaderSource final : public Source {
+class ReaderSource final : public Source, public ReadsAhead {
  public:
-  ReaderSource(Reader reader, Watch watch, std::string choices)
-      : reader_(std::move(reader)), watch_(std::move(watch)), choices_(std::move(choices)) {}
+  ReaderSource(Reader reader, Watch watch, std::string choices, const OpenOptions& options)
+      : reader_(std::move(reader)), watch_(std::move(watch)), choices_(std::move(choices)),
+        end_plane_(options.end_plane) {}
+
+  void reads_end_before(std::uint32_t plane) override { *end_plane_ = plane; }
 
   [[nodiscard]] const Volume& volume() const override { return reader_.volume; }
   [[nodiscard]] Attributes attributes() const override { return reader_.attributes; }
@@ -94,6 +98,7 @@ class ReaderSource final : public Source {
   Reader reader_;
   const Watch watch_;
   const std::string choices_;
+  const std::shared_ptr<std::atomic<std::uint32_t>> end_plane_;
 };
 
 // The one thing in a folder, as unpacking an archive leaves it.
@@ -252,7 +257,8 @@ Result<Reader> open_reader(const Opening& opening, OptionsFor scope) {
   return reader;
 }
 
-Opened open_with(const Path& input, const OpenOptions& options, OptionsFor scope) {
+Opened open_with(const Path& input, OpenOptions options, OptionsFor scope) {
+  options.end_plane = std::make_shared<std::atomic<std::uint32_t>>(UINT32_MAX);
   Opened opened;
   Watch watch;
   const Path path = shown(input);
@@ -271,7 +277,7 @@ Opened open_with(const Path& input, const OpenOptions& options, OptionsFor scope
   opened.stamp = watch.stamp();
   // The path may pick one of the volumes in a zip file.
   std::string choices = choices_in(options) + (full_path(path).value_or("") / "").native();
-  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices));
+  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices), options);
   return opened;
 }
 
