@@ -38,10 +38,16 @@ def spec_of(layout: str, shape: list[int], side: int) -> dict[str, Any]:
     schema: dict[str, Any] = {"dtype": "uint16", "domain": {"shape": shape}}
     schema["chunk_layout"] = {"chunk": {"shape": [side] * 3}}
     if layout == "sharded":
-        schema["chunk_layout"] = {"read_chunk": {"shape": [side] * 3}, "write_chunk": {"shape": [4 * side] * 3}}
+        schema["chunk_layout"] = {
+            "read_chunk": {"shape": [side] * 3},
+            "write_chunk": {"shape": [4 * side] * 3},
+        }
         return {"driver": "zarr3", "schema": schema}
     if layout == "precomputed":
-        schema |= {"domain": {"shape": [*shape[::-1], 1]}, "chunk_layout": {"chunk": {"shape": [side] * 3 + [1]}}}
+        schema |= {
+            "domain": {"shape": [*shape[::-1], 1]},
+            "chunk_layout": {"chunk": {"shape": [side] * 3 + [1]}},
+        }
         return {"driver": "neuroglancer_precomputed", "schema": schema}
     if layout == "n5":
         return {"driver": "n5", "schema": schema | {"domain": {"shape": shape[::-1]}}}
@@ -65,7 +71,7 @@ def write(spec: dict[str, Any], folder: Path, shape: list[int], side: int, top: 
 
 def microtome(environment: dict[str, str], *words: object) -> float:
     """Returns its peak memory in MB."""
-    command = ["/usr/bin/time", "-f", "%M", PROGRAM, *map(str, words)]
+    command = ["/usr/bin/time", "-f", "%M", str(PROGRAM), *map(str, words)]
     done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     if done.returncode != 0:
         sys.exit(done.stderr)
@@ -93,7 +99,13 @@ def compare(options: argparse.Namespace, layout: str, front: Any, put: Any) -> N
     keys = {"AWS_ACCESS_KEY_ID": buckets.KEY_ID, "AWS_SECRET_ACCESS_KEY": buckets.SECRET}
     environment = buckets.aws_environment(front.url, MICROTOME_CLUSTER=str(options.dir / "cluster"), **keys)
     url = f"{front.url}/web" if layout == "web" else f"s3://scans/{layout}"
-    store = {"driver": "s3", "bucket": "scans", "path": layout + "/", "endpoint": front.url, "aws_region": "us-east-1"}
+    store = {
+        "driver": "s3",
+        "bucket": "scans",
+        "path": layout + "/",
+        "endpoint": front.url,
+        "aws_region": "us-east-1",
+    }
     theirs = json.dumps({"driver": spec["driver"], "kvstore": url + "/" if layout == "web" else store})
     chunks = np.prod([-(-side // options.side) for side in options.shape])
     for _ in range(options.rounds):
@@ -102,7 +114,9 @@ def compare(options: argparse.Namespace, layout: str, front: Any, put: Any) -> N
             front.requests, front.sent_bytes = [], 0
             seconds = float(subprocess.check_output([sys.executable, "-c", READ, theirs], env=environment))
             line += f" TensorStore {seconds:.2f} s, {len(front.requests)} requests, {front.sent_bytes / 1e6:.0f} MB;"
-        microtome(environment, "up", "--dir", options.dir / "cluster", "--nodes", 2, "--disks", 1, "--cache-mb", 16)
+        microtome(
+            environment, "up", "--dir", options.dir / "cluster", "--nodes", 2, "--disks", 1, "--cache-mb", 16
+        )
         try:
             front.requests, front.sent_bytes, began = [], 0, time.monotonic()
             peak_mb = microtome(environment, "ingest", url, "--name", "scan")
@@ -128,7 +142,9 @@ def main() -> None:
     parser.add_argument("--mb-per-s", type=float, default=25, help="0 for no limit")
     parser.add_argument("--round-trip-ms", type=float, default=50)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--alone", action="store_true", help="without TensorStore, which holds the whole scan")
+    parser.add_argument(
+        "--alone", action="store_true", help="without TensorStore, which holds the whole scan"
+    )
     options = parser.parse_args()
     options.dir.mkdir()
     link = {"round_trip_s": options.round_trip_ms / 1000, "bytes_per_s": options.mb_per_s * 1e6}

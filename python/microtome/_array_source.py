@@ -187,10 +187,10 @@ class ArraySource:
         x, y, z = zip(start, size, strict=True)
         key = (time, channel, *start, *size)
         try:
-            if self._layers:
+            if layers := self._layers:
                 self._reads += 1
                 # The first box is read twice at once to find a stream, which this is not.
-                box = self._layers.planes((time, channel), *z, again=self._reads == 2 and key in self._given)
+                box = layers.planes((time, channel), *z, again=self._reads == 2 and key in self._given)
             else:
                 box = self._box((time, channel), z, y, x)
             voxels = box.data.cast("B")
@@ -214,14 +214,24 @@ class ArraySource:
                 raise
         else:
             return
+        finally:
+            self._layers = None  # It refers back to this, and so would wait for the garbage collector.
         raise self._failure
 
     def _own_layers(self, memory_bytes: int) -> Layers | None:
-        if self.any_box or isinstance(self._array, Scan) or not (edges := chunk_edges(self._array, self._shape)):
+        if (
+            self.any_box
+            or isinstance(self._array, Scan)
+            or not (edges := chunk_edges(self._array, self._shape))
+        ):
             return None
         zyx = [edges[self._axes[letter]] for letter in "zyx"]
         voxel = np.dtype((DTYPES[self._type], (3,) if self._type == "rgb8" else ()))
-        return Layers(self._box, zyx, voxel, memory_bytes) if Layers.help_with(zyx, voxel, memory_bytes) else None
+        return (
+            Layers(self._box, zyx, voxel, memory_bytes)
+            if Layers.help_with(zyx, voxel, memory_bytes)
+            else None
+        )
 
     def _box(self, frame: Frame, z: Span, y: Span, x: Span) -> NDArray[Any]:
         spans = {"t": (frame[0], 1), "c": (frame[1], 1), "z": z, "y": y, "x": x}

@@ -33,7 +33,9 @@ def chunk_edges(array: Any, shape: tuple[int, ...]) -> list[list[int]] | None:
         return None
     edges = []
     for chunk, shift, side in zip(chunks, shifts, shape, strict=True):
-        inner = itertools.accumulate(chunk) if isinstance(chunk, tuple) else range(-shift % chunk, side, chunk)
+        inner = (
+            itertools.accumulate(chunk) if isinstance(chunk, tuple) else range(-shift % chunk, side, chunk)
+        )
         edges.append(sorted({0, side, *(at for at in inner if at < side)}))
     return edges
 
@@ -100,4 +102,6 @@ class Layers:
         for y, rows in _runs(along_y, area // self._plane[1]):
             for x, columns in _runs(along_x, area // rows):
                 box = self._read(frame, (z, end - z), (y, rows), (x, columns))
-                self._layer()[:, y : y + rows, x : x + columns] = box.reshape(-1, rows, columns, *self._voxel.shape)
+                self._layer()[:, y : y + rows, x : x + columns] = box.reshape(
+                    -1, rows, columns, *self._voxel.shape
+                )

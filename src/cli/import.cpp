@@ -5,9 +5,9 @@
 #include "cli/long_job.h"
 #include "cli/numbers.h"
 #include "cli/reading_options.h"
+#include "formats/paths.h"
 #include "import/naming.h"
 #include "import/run.h"
-#include "formats/paths.h"
 
 namespace microtome::cli {
 namespace {
@@ -151,7 +151,8 @@ Action declare(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   import::Settings& settings = arguments->settings;
   settings.jobs = 32;  // A small scan mostly waits for the catalog, and memory holds large ones back.
-  app.add_option("folder", settings.root, "An archive of scans in any format that ingest reads, or its URL")->required();
+  app.add_option("folder", settings.root, "An archive of scans in any format that ingest reads, or its URL")
+      ->required();
   app.add_option(
       "--name", settings.name_template,
       fmt::format(

@@ -7,10 +7,10 @@
 #include "client/ingest_passes.h"
 #include "client/replacement.h"
 #include "formats/input.h"
+#include "formats/paths.h"
 #include "formats/phantom_source.h"
 #include "geometry/grid.h"
 #include "geometry/pyramid.h"
-#include "formats/paths.h"
 
 namespace microtome::cli {
 namespace {

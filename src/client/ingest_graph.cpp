@@ -9,12 +9,12 @@
 
 #include <map>
 
+#include "base/reads_ahead.h"
 #include "client/plane_ring.h"
 #include "client/voxel_summary.h"
 #include "flow/pipeline.h"
 #include "geometry/extent.h"
 #include "geometry/levels.h"
-#include "base/reads_ahead.h"
 
 namespace microtome::client {
 namespace {

@@ -13,8 +13,8 @@
 #include "base/shared_state.h"
 #include "base/types.h"
 #include "formats/byte_stream.h"
-#include "formats/watch.h"
 #include "formats/paths.h"
+#include "formats/watch.h"
 
 namespace microtome::formats {
 namespace {
@@ -94,7 +94,7 @@ struct Cursor {
 };
 
 Result<Archive> open_archive(const Path& zip) {
-  auto cursor = std::make_unique<Cursor>(MT_TRY(InputFile::open(zip)));
+  auto cursor = std::make_unique<Cursor>(Cursor{MT_TRY(InputFile::open(zip))});
   // A fork waits for the lock below, so an object's directory is fetched before it.
   const std::uint64_t tail = std::min<std::uint64_t>(cursor->file.size(), kBlockBytes);
   MT_TRY(cursor->file.read(cursor->file.size() - tail, tail));

@@ -7,10 +7,10 @@
 #include <functional>
 
 #include "base/printable.h"
-#include "formats/text.h"
-#include "formats/witness.h"
 #include "formats/paths.h"
 #include "formats/remote/mount.h"
+#include "formats/text.h"
+#include "formats/witness.h"
 
 namespace microtome::formats {
 namespace {

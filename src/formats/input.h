@@ -32,7 +32,8 @@ Result<T> naming(const Path& path, Result<T> result) {
   return refusal(path, result.error().message);
 }
 
-// An ordinary file or a mount's object, open for reading. Readers open files in no other way: see witness.h. Thread-safe.
+// An ordinary file or a mount's object, open for reading. Readers open files in no other way: see witness.h.
+// Thread-safe.
 class InputFile {
  public:
   static Result<InputFile> open(const Path& path);

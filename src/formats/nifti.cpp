@@ -7,10 +7,10 @@
 #include "formats/exported_values.h"
 #include "formats/frames.h"
 #include "formats/nifti_forms.h"
+#include "formats/paths.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
 #include "formats/writer.h"
-#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {

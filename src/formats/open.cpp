@@ -4,14 +4,14 @@
 
 #include "base/frame_info.h"
 #include "base/json.h"
+#include "base/reads_ahead.h"
 #include "formats/archive.h"
+#include "formats/paths.h"
 #include "formats/reader.h"
+#include "formats/remote/mount.h"
 #include "formats/space.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
-#include "formats/paths.h"
-#include "formats/remote/mount.h"
-#include "base/reads_ahead.h"
 
 namespace microtome::formats {
 namespace {
@@ -51,7 +51,9 @@ void add_doubts_from_reads(const Source& source, Volume& volume) {
 class ReaderSource final : public Source, public ReadsAhead {
  public:
   ReaderSource(Reader reader, Watch watch, std::string choices, const OpenOptions& options)
-      : reader_(std::move(reader)), watch_(std::move(watch)), choices_(std::move(choices)),
+      : reader_(std::move(reader)),
+        watch_(std::move(watch)),
+        choices_(std::move(choices)),
         end_plane_(options.end_plane) {}
 
   void reads_end_before(std::uint32_t plane) override { *end_plane_ = plane; }
@@ -272,12 +274,14 @@ Opened open_with(const Path& input, OpenOptions options, OptionsFor scope) {
     return opened;
   }
   if (*mount && (*mount)->was_denied(path))
-    reader->volume.doubts.emplace_back("the server denied some optional metadata files, which were taken as absent");
+    reader->volume.doubts.emplace_back(
+        "the server denied some optional metadata files, which were taken as absent");
   opened.files = watch.paths();
   opened.stamp = watch.stamp();
   // The path may pick one of the volumes in a zip file.
   std::string choices = choices_in(options) + (full_path(path).value_or("") / "").native();
-  opened.source = std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices), options);
+  opened.source =
+      std::make_unique<ReaderSource>(*std::move(reader), std::move(watch), std::move(choices), options);
   return opened;
 }
 

@@ -13,9 +13,9 @@
 #include "base/bytes.h"
 #include "base/checksum.h"
 #include "base/types.h"
-#include "formats/witness.h"
 #include "formats/paths.h"
 #include "formats/remote/mount.h"
+#include "formats/witness.h"
 
 namespace microtome::formats {
 namespace {

@@ -7,11 +7,11 @@
 #include "base/parallel.h"
 #include "catalog/record.h"
 #include "formats/numbering/folder.h"
+#include "formats/paths.h"
+#include "formats/remote/mount.h"
 #include "formats/text.h"
 #include "import/origin.h"
 #include "import/unjudged.h"
-#include "formats/paths.h"
-#include "formats/remote/mount.h"
 
 namespace microtome::import {
 namespace {
@@ -81,7 +81,8 @@ class Walk {
         volume.bytes += file.size;
         return Result<>();
       };
-      if (const auto mount = formats::remote::Mount::of(path)) std::ignore = (*mount)->for_each_file(path, count);
+      if (const auto mount = formats::remote::Mount::of(path))
+        std::ignore = (*mount)->for_each_file(path, count);
       if (!formats::is_folder(path / "labels")) return;
       for (const formats::Entry& entry : entries_in(path / "labels")) {
         if (entry.is_folder && is_zarr_image(entry.path)) visit_url(entry.path);

@@ -5,10 +5,10 @@
 
 #include "base/checksum.h"
 #include "formats/archive.h"
-#include "import/signs.h"
-#include "import/slice_sum.h"
 #include "formats/paths.h"
 #include "formats/remote/mount.h"
+#include "import/signs.h"
+#include "import/slice_sum.h"
 
 namespace microtome::import {
 namespace {
@@ -83,7 +83,8 @@ Result<Fingerprint> fingerprint_of_objects(const std::vector<Path>& urls) {
   Fingerprint print;
   for (const Path& url : urls) {
     if (!MT_TRY(formats::remote::Mount::of(url))->is_versioned())
-      return formats::refuse(url, "comes with no ETag or time, so an import cannot know it again: use ingest");
+      return formats::refuse(url,
+                             "comes with no ETag or time, so an import cannot know it again: use ingest");
     const bool is_file = formats::is_there(url);
     const formats::Stamp stamp = MT_TRY(is_file ? formats::stamp_of(url) : formats::stamp_of_tree(url));
     if (stamp != 0) print.whole += digest_of(url.native(), stamp);

@@ -203,7 +203,9 @@ def seaweed(weed, folder):
     (folder / "s3.json").write_text(json.dumps({"identities": [identity | {"actions": ["Read", "List"]}]}))
     names = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
     ports = dict(zip(names, _free_ports(len(names)), strict=True))
-    options = "-ip=127.0.0.1 -ip.bind=127.0.0.1 -s3 -s3.config=s3.json -s3.port.iceberg=0 -dir=. -volume.max=64"
+    options = (
+        "-ip=127.0.0.1 -ip.bind=127.0.0.1 -s3 -s3.config=s3.json -s3.port.iceberg=0 -dir=. -volume.max=64"
+    )
     options += " -master.telemetry=false -master.volumeSizeLimitMB=1000 -volume.minFreeSpace=0"
     command = [weed, "server", *options.split(), *(f"-{name}={port}" for name, port in ports.items())]
 

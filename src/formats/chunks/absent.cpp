@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "base/parallel.h"
-#include "formats/paths.h"
 #include "formats/chunks/ahead.h"
+#include "formats/paths.h"
 
 namespace microtome::formats::chunks {
 namespace {

@@ -54,11 +54,13 @@ class Numbering {
 
 class Fetcher {
  public:
-  Fetcher(const std::shared_ptr<remote::Mount>& mount, View view, const Dims& dims, const OpenOptions& options)
+  Fetcher(const std::shared_ptr<remote::Mount>& mount, View view, const Dims& dims,
+          const OpenOptions& options)
       : chunks_(std::move(view), dims),
         depth_(chunks_.view().chunk_dims(dims)[2]),
         end_plane_(options.end_plane),
-        ahead_(std::clamp(options.memory_bytes / chunks_.view().array.chunk_bytes(), kLeastAhead, kMostAhead)),
+        ahead_(
+            std::clamp(options.memory_bytes / chunks_.view().array.chunk_bytes(), kLeastAhead, kMostAhead)),
         // A box may straddle two layers, and the next layer of boxes starts in the second.
         reach_((((kBoxDepth - 1) / depth_) + 2) * chunks_.layer()),
         kept_(remote::Mount::keep(mount, static_cast<std::int64_t>(reach_ + (2 * ahead_)))) {}
@@ -73,8 +75,9 @@ class Fetcher {
     // A new pass has begun. Boxes come from several threads, so its first may be in any row.
     if (first > next_ || first + (2 * (reach_ + ahead_)) < next_) next_ = first - (first % chunks_.layer());
     for (; next_ < end; ++next_) {
-      std::ignore = pool_.try_submit(
-          [this, number = next_] { std::ignore = chunks_.view().array.fetch_chunk(chunks_.position(number)); });
+      std::ignore = pool_.try_submit([this, number = next_] {
+        std::ignore = chunks_.view().array.fetch_chunk(chunks_.position(number));
+      });
     }
   }
 
@@ -111,8 +114,8 @@ Result<> locate_chunks(const View& view, const Dims& dims) {
 Result<ReadBox> fetching_ahead(View view, const Dims& dims, const OpenOptions& options, ReadBox read) {
   if (!is_url(view.array.folder) || !view.array.fetch_chunk) return read;
   const auto mount = MT_TRY(remote::Mount::of(view.array.folder));
-  return [fetcher = std::make_shared<Fetcher>(mount, std::move(view), dims, options),
-          read = std::move(read)](const Box& box, std::span<std::byte> voxels) {
+  return [fetcher = std::make_shared<Fetcher>(mount, std::move(view), dims, options), read = std::move(read)](
+             const Box& box, std::span<std::byte> voxels) {
     fetcher->advance(box);
     return read(box, voxels);
   };

@@ -3,10 +3,10 @@
 #include <numeric>
 
 #include "base/types.h"
-#include "formats/text.h"
-#include "formats/witness.h"
 #include "formats/paths.h"
 #include "formats/remote/mount.h"
+#include "formats/text.h"
+#include "formats/witness.h"
 
 namespace microtome::formats::chunks {
 namespace {
@@ -132,7 +132,8 @@ Result<Json> read_metadata(const Path& file) {
 Result<> for_each_file(const Path& folder, const std::function<Result<>(std::string_view)>& visit) try {
   if (is_url(folder)) {
     return MT_TRY(remote::Mount::of(folder))
-        ->for_each_file(folder, [&](std::string_view name, const remote::Object& /*file*/) { return visit(name); });
+        ->for_each_file(folder,
+                        [&](std::string_view name, const remote::Object& /*file*/) { return visit(name); });
   }
   if (!may_exist(folder)) return {};
   const std::size_t folder_length = (folder / "").native().size();

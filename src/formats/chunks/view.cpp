@@ -6,9 +6,9 @@
 #include "base/parallel.h"
 #include "base/spill_file.h"
 #include "flow/window.h"
+#include "formats/chunks/ahead.h"
 #include "formats/dense.h"
 #include "formats/layers.h"
-#include "formats/chunks/ahead.h"
 
 namespace microtome::formats::chunks {
 namespace {

@@ -74,7 +74,9 @@ Result<Array> describe(const Path& folder, const Json& attributes) try {
     MT_TRY(open_block(array, position));
     return {};
   };
-  array.has_chunk = [folder](const Shape& position) { return chunks::may_hold_chunks(folder / name_of(position)); };
+  array.has_chunk = [folder](const Shape& position) {
+    return chunks::may_hold_chunks(folder / name_of(position));
+  };
   array.for_each_chunk = [folder](const chunks::ChunkVisitor& visit) {
     return chunks::for_each_file(folder, [&](std::string_view name) {
       const Shape position = parse_numbers<std::uint64_t>(name, "/");

@@ -3,10 +3,10 @@
 
 #include "formats/chunks/axes.h"
 #include "formats/n5/dataset.h"
+#include "formats/paths.h"
 #include "formats/space.h"
 #include "formats/spacing.h"
 #include "formats/text.h"
-#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {

@@ -1,8 +1,8 @@
 // Neuroglancer's precomputed volumes. The file `info` lists their scales, of which the finest is read.
 #include "formats/chunks/axes.h"
+#include "formats/paths.h"
 #include "formats/precomputed/scale.h"
 #include "formats/space.h"
-#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {

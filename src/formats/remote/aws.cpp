@@ -35,7 +35,8 @@ Result<bool> read_section(const std::string& file, std::string_view section, Pro
     if (line.starts_with('[')) inside = split(line.substr(0, line.find(']')), "[ \t") == split(section);
     found |= inside;
     // An indented line belongs to the setting above it.
-    if (const std::size_t equals = line.find('='); inside && equals != line.npos && !kBlanks.contains(line[0]))
+    if (const std::size_t equals = line.find('=');
+        inside && equals != line.npos && !kBlanks.contains(line[0]))
       profile[lower(trim(line.substr(0, equals)))] = trim(line.substr(equals + 1));
   }
   return found;
@@ -50,7 +51,8 @@ Result<Profile> read_profile(const std::string& chosen) {
   Profile profile;
   const bool configured = MT_TRY(
       read_section(file("AWS_CONFIG_FILE", "config"), name == "default" ? name : "profile " + name, profile));
-  const bool has_keys = MT_TRY(read_section(file("AWS_SHARED_CREDENTIALS_FILE", "credentials"), name, profile));
+  const bool has_keys =
+      MT_TRY(read_section(file("AWS_SHARED_CREDENTIALS_FILE", "credentials"), name, profile));
   if (!chosen.empty() && !configured && !has_keys)
     return fail(Code::invalid, "AWS_PROFILE is {}, which the AWS files do not have", dump(name));
   return profile;
@@ -125,7 +127,8 @@ Result<Request> Aws::request(Http& http, std::string_view bucket, std::string_vi
     asked_at_ = Clock::now();
   }
   // AWS's certificates do not cover a bucket with a dot in its name, so that one goes in the path.
-  const std::string host = fmt::format("s3.{}.amazonaws.com{}", region_, region_.starts_with("cn-") ? ".cn" : "");
+  const std::string host =
+      fmt::format("s3.{}.amazonaws.com{}", region_, region_.starts_with("cn-") ? ".cn" : "");
   const std::string base = !endpoint_.empty()      ? fmt::format("{}/{}", endpoint_, escaped(bucket))
                            : is_host_label(bucket) ? fmt::format("https://{}.{}", bucket, host)
                                                    : fmt::format("https://{}/{}", host, escaped(bucket));

@@ -128,8 +128,9 @@ std::unexpected<Error> Mount::refuse_object(const Path& path, const Object& obje
                    server_.is_bucket()
                        ? "S3 says so of a missing key too, unless the bucket may be listed (s3:ListBucket)"
                        : "Only a 404 shows that a file is absent")
-      : object.kind == Kind::page ? refuse(path, "is a web page, and not a file, a Zarr, N5 or precomputed volume")
-                                  : refuse(path, "is not on the server");
+      : object.kind == Kind::page
+          ? refuse(path, "is a web page, and not a file, a Zarr, N5 or precomputed volume")
+          : refuse(path, "is not on the server");
   refused.error().os_error = object.kind == Kind::absent ? ENOENT : EACCES;
   return refused;
 }
@@ -203,8 +204,8 @@ Result<Object> Mount::fetch(const Spool::PiecePtr& piece) {
         [&](ByteView bytes) {
           return piece->file->write(piece->place + std::exchange(written, written + bytes.size()), bytes);
         }};
-    const Object object =
-        MT_TRY(noting(key, server_.get(key, whole ? std::nullopt : std::optional(piece->wanted), destination)));
+    const Object object = MT_TRY(
+        noting(key, server_.get(key, whole ? std::nullopt : std::optional(piece->wanted), destination)));
     MT_TRY(agree(key, {object, Origin::get}));
     if (object.kind != Kind::file) spool_.forget(*piece);
     return object;
@@ -252,7 +253,8 @@ Result<> Mount::read(const Path& path, std::uint64_t size, std::uint64_t offset,
     Spool::PiecePtr piece = spool_.find(key, {offset, offset + out.size()});
     const std::uint64_t first = offset / kBlockBytes * kBlockBytes;
     if (!piece) piece = spool_.want(key, {first, std::min(first + kBlockBytes, size)}, true).first;
-    if (piece->is_block && !piece->touched.exchange(true) && piece->wanted.first > 0) read_ahead(*piece, size);
+    if (piece->is_block && !piece->touched.exchange(true) && piece->wanted.first > 0)
+      read_ahead(*piece, size);
     MT_TRY(fetch(piece));
     MT_CHECK(piece->held.first <= offset && offset < piece->held.end);
     const std::size_t count = std::min<std::uint64_t>(out.size(), piece->held.end - offset);

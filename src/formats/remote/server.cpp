@@ -77,7 +77,9 @@ Result<std::optional<Announced>> announced(const Reply& reply, const std::option
 }
 
 Result<Page> page_of(const Reply& reply, std::string_view prefix, std::string_view token) {
-  const auto broken = [] { return fail(Code::unavailable, "the server's listing is cut short or not valid"); };
+  const auto broken = [] {
+    return fail(Code::unavailable, "the server's listing is cut short or not valid");
+  };
   const Tree result = parse_xml(reply).get_child("ListBucketResult", {});
   const bool encoded = result.get("EncodingType", "") == "url";
   const auto name_in = [&](const Tree& entry, const char* field) {

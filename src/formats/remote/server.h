@@ -31,8 +31,8 @@ struct Span {
   std::uint64_t end = 0;
 };
 
-// Where a body goes, if anywhere. Each try begins anew, with the part of the object that the server has chosen
-// to send.
+// Where a body goes, if anywhere. Each try begins anew, with the part of the object that the server has
+// chosen to send.
 struct Destination {
   std::function<Result<>(const Span&)> begin;
   std::function<Result<>(ByteView)> add;

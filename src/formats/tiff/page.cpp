@@ -80,7 +80,9 @@ class Handle {
 
   static toff_t seek(void* context, toff_t offset, int whence) {
     Handle& self = *static_cast<Handle*>(context);
-    return self.offset_ = offset + (whence == SEEK_SET ? 0 : whence == SEEK_CUR ? self.offset_ : self.file_.size());
+    return self.offset_ = offset + (whence == SEEK_SET   ? 0
+                                    : whence == SEEK_CUR ? self.offset_
+                                                         : self.file_.size());
   }
 
   const InputFile& file_;

@@ -4,9 +4,9 @@
 #include "formats/dense.h"
 #include "formats/frames.h"
 #include "formats/numbering/folder.h"
+#include "formats/paths.h"
 #include "formats/tiff/array.h"
 #include "formats/tiff/pixels.h"
-#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {

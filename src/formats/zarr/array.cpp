@@ -3,8 +3,8 @@
 #include <cmath>
 #include <limits>
 
-#include "formats/text.h"
 #include "formats/paths.h"
+#include "formats/text.h"
 
 namespace microtome::formats::zarr {
 namespace {
@@ -69,9 +69,17 @@ Result<> set_separator(const std::string& separator, StoredArray& array) {
 }
 
 // Before Zarr had a field for the separator, OME-Zarr 0.2 nested its chunks in folders without saying so.
-bool has_nested_chunks(const Path& folder) {
-  const Result<std::vector<Entry>> entries = entries_of(folder, false);
-  if (!entries) return is_there(folder / "0/0/0/0/0");
+bool has_nested_chunks(const Array& array) {
+  const Result<std::vector<Entry>> entries = entries_of(array.folder, false);
+  if (!entries) {  // The first chunk may be blank and left out, but seldom the middle one too.
+    Path first = array.folder;
+    Path middle = array.folder;
+    for (std::size_t axis = 0; axis < std::min(array.shape.size(), array.chunk.size()); ++axis) {
+      first /= "0";
+      middle /= std::to_string(array.shape[axis] / 2 / array.chunk[axis]);
+    }
+    return is_there(first) || is_there(middle);
+  }
   for (const Entry& entry : *entries) {
     if (!parse_numbers<std::uint64_t>(entry.path.filename().native(), ".").empty()) return entry.is_folder;
   }
@@ -92,7 +100,7 @@ Result<> read_version_2(const Json& metadata, StoredArray& array) {
   for (const Json& filter : metadata.value("filters", Json())) MT_TRY(add(filter));
   if (const Json& codec = metadata.at("compressor"); !codec.is_null()) MT_TRY(add(codec));
   Json separator = metadata.value("dimension_separator", Json());
-  if (separator.is_null()) separator = has_nested_chunks(array.folder) ? "/" : ".";
+  if (separator.is_null()) separator = has_nested_chunks(array) ? "/" : ".";
   MT_TRY(set_separator(separator, array));
   Shape order = c_order(array.shape.size());
   const std::string layout = metadata.at("order");

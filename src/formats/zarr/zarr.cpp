@@ -4,9 +4,9 @@
 #include "formats/chunks/axes.h"
 #include "formats/exported_values.h"
 #include "formats/frames.h"
+#include "formats/paths.h"
 #include "formats/text.h"
 #include "formats/zarr/metadata.h"
-#include "formats/paths.h"
 
 namespace microtome::formats {
 namespace {
@@ -32,7 +32,8 @@ Result<Json> attributes_of(const Path& folder) {
 // bioformats2raw puts its images in groups named 0, 1 and so on.
 Result<Path> image_group(const Opening& opening) {
   if (!MT_TRY(attributes_of(opening.path)).contains("bioformats2raw.layout")) return opening.path;
-  for (std::size_t i = 0; chunks::may_be_group(opening.path / std::to_string(i), {".zattrs", "zarr.json"}); ++i) {
+  for (std::size_t i = 0; chunks::may_be_group(opening.path / std::to_string(i), {".zattrs", "zarr.json"});
+       ++i) {
     opening.series.push_back({std::to_string(i), "OME-Zarr image"});
   }
   if (opening.series.empty()) return refuse(opening.path, "holds no image: name the folder of one");
