@@ -25,7 +25,7 @@ ROOT = Path(__file__).parents[1]
 sys.path.insert(0, str(ROOT / "tests/system"))
 import buckets  # noqa: E402
 
-PROGRAM = ROOT / "build/bin/microtome"
+PROGRAM = os.environ.get("MICROTOME_BIN", ROOT / "build/bin/microtome")
 READ = """
 import json, sys, time, tensorstore
 began = time.monotonic()

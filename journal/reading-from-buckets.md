@@ -1,0 +1,58 @@
+# Reading from buckets and web servers
+
+**The problem.** Large public volumes are in buckets, and `ingest s3://…` said "No such file or directory". From Python, a Zarr of 64 chunks took 1,920 requests,
+because the ingest asked for a few planes at a time. A scan cannot be taken again, so a refusal or a cut answer must never become a blank chunk.
+
+## Where the URL goes
+
+| Option | Outcome |
+|---|---|
+| Download to a temporary folder, as a zip file is unpacked | Not built. It needs the scan's size in temporary space, once for each share |
+| A store interface, passed to the three chunked readers | Not built. Single files, DICOM folders and `import` would each need another way |
+| **A URL is a path** | Chosen. Readers already opened files only through `InputFile`, so that and about twenty calls of `std::filesystem` now ask a mount. libtiff and libzip read through callbacks |
+
+The price is a table of mounts in the process, as there is one of witnesses. A mount keeps a URL's password and query, so no path, message or fingerprint can hold them.
+Several of these calls can only say yes or no. So a mount keeps each failure, and the volume's checks fail on it: a 500 for `.zattrs` cannot become "no geometry".
+
+libcurl was linked already, and signs requests. Debian 12's signs the path and query as it gets them, so they are escaped and sorted first. The AWS SDK is not in Debian 12.
+SeaweedFS checks the signatures in the tests, with a space, a plus, an equals sign and an accent in the keys. Nothing was run against Amazon's own service.
+
+## What an answer means
+
+| From S3's documents | So |
+|---|---|
+| A missing key gives 404 only with `s3:ListBucket`, and otherwise 403 | A 403 for a chunk is an error, even with `--absent-is-blank`. Refusing it for optional metadata too would shut out every such bucket, since a Zarr 2 has no `zarr.json`. That is a doubt |
+| A listing with status 200 may be invalid XML | It is parsed whole or tried again. Only `IsTruncated` being false ends a listing |
+| The wrong region gives 301 or 400, and a new bucket may give 307 | `x-amz-bucket-region` is followed, and a 307 without it is tried again. A signed request never follows `Location` |
+
+An error's text can repeat the key's id and token, so only its code is shown. Each answer's ETag and size are compared with the listing's. That does what `If-Match` would, on servers that ignore it too.
+
+A web server lists nothing, and a fingerprint of the metadata alone would let a resumed ingest mix two states of the chunks. So every chunk gets a HEAD at the start.
+The HEADs at the end looked needless, since each fetch confirms its chunk. But an ingest that overtakes a slow writer sees a steady mixture, and only a later look shows that the writer went on.
+
+## Each chunk once
+
+Extents lie on a grid of 31 planes, so ingest reads a chunk of 64 planes three or four times, a whole layer apart. The decoded chunks of a wide layer do not fit in memory.
+So the fetched bytes go to temporary files, and the oldest sixteenth is dropped at a time. Fetching runs ahead of the boxes by the reader's memory budget, in the order in which they come.
+
+A wrong guess: that fetching ahead needed no end. One share of four then fetched 11 of 16 layers where it needed about 5. The ingest now tells its source where each pass ends.
+
+A listing's rows are in a temporary file too, behind an index of 8-byte slots.
+
+FIGURES
+
+## Python's arrays
+
+An array's own library fetches its chunks, so the package asks it for whole chunks, 32 MiB at a time, and holds one layer. A chunk is read once with `read_once=True`.
+By default it is read twice, since the second pass is the only way to see that an array has changed. A URL needs no second pass.
+
+## The wheel
+
+The native wheel holds about fifty of Debian's libraries. A process loads one library of each name, so a second OpenSSL or libtiff would be shared with whichever package came first.
+They are renamed, as auditwheel does, with the `patchelf` that the archive needs anyway.
+
+## Not done
+
+- Neighbouring chunks of a shard are not fetched as one range. TensorStore reads a whole shard with one request, and we make one a chunk.
+- A listing is one chain of pages. At 50 ms a page, 30 million chunks would take 25 minutes, twice, in every share.
+- To judge absent chunks, the next level's chunks are fetched one at a time.
