@@ -130,6 +130,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 ## Ingest and files
 
 - [Every read of a source is checked](checked-reads.md)
+- [Reading from buckets and web servers](reading-from-buckets.md)
 - [Comparing files with a stored scan](comparing-files-with-scans.md)
 - [An ingest widens its layout before its commit](widening-before-the-commit.md)
 - [Building every level in one pass, in bounded memory](ingest-levels-in-one-pass.md)

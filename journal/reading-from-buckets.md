@@ -39,8 +39,6 @@ A wrong guess: that fetching ahead needed no end. One share of four then fetched
 
 A listing's rows are in a temporary file too, behind an index of 8-byte slots.
 
-FIGURES
-
 ## Python's arrays
 
 An array's own library fetches its chunks, so the package asks it for whole chunks, 32 MiB at a time, and holds one layer. A chunk is read once with `read_once=True`.
