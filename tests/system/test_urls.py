@@ -363,7 +363,9 @@ def test_other_writers_files_read_from_a_real_server_as_from_a_disk(cluster, tmp
     (written := tmp_path / "scans/a b+é=").mkdir(parents=True)
     run_peer("write", written)
     cases = json.loads((written / "cases.json").read_text())
-    cases = cases[::6] + [case for case in cases if case["name"] == "named.zarr"]  # It nests its chunks unsaid.
+    cases = cases[::6] + [
+        case for case in cases if case["name"] == "named.zarr"
+    ]  # It nests its chunks unsaid.
     with (
         seaweed(WEED, tmp_path) as (port, put),
         Front(Upstream(port)) as front,
