@@ -1,0 +1,1 @@
+microtome_module(render mt_geometry)

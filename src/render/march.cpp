@@ -1,0 +1,283 @@
+#include "render/march.h"
+
+#include <bit>
+
+#include "geometry/targets.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "render/march.cpp"
+#include <hwy/foreach_target.h>
+
+#include "render/light-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace microtome::render::HWY_NAMESPACE {
+
+using geometry::kFractionBits;
+
+constexpr std::size_t kMostRows = Tones::kRow * kOne / kLeastStep;
+
+HWY_INLINE I16 weight_at(std::int64_t coordinate) { return all((coordinate >> 9) & kFull); }
+
+// A vector's width of the rays of one phase, where they cross one plane.
+struct Strip {
+  const std::int16_t* tones;  // Of the near sheet's first row.
+  std::int64_t across;        // Only the fractions of these two count.
+  std::int64_t deep;
+  std::int32_t down;  // The first row of rays, from the extent's corner.
+  std::int32_t row_step;
+  std::size_t rows;
+  std::int16_t* rays;
+  std::size_t row_words;
+  std::size_t channel_words;
+  Range lanes;  // Those that count.
+
+  [[nodiscard]] std::size_t first_voxel() const { return down >> kFractionBits; }
+  [[nodiscard]] std::size_t last_voxel() const { return (down + ((rows - 1) * row_step)) >> kFractionBits; }
+};
+
+HWY_INLINE auto mask_of(const Range& lanes) {
+  return hn::AndNot(hn::FirstN(kI16, lanes.begin), hn::FirstN(kI16, lanes.end));
+}
+
+// A row of voxels, blended on the other two axes, and its gradients along those.
+struct Blended {
+  I16 tone;
+  I16 across;
+  I16 deep;
+};
+
+HWY_INLINE Blended blend_row(const std::int16_t* tones, I16 across, I16 deep) {
+  const I16 near_left = load(tones);
+  const I16 near_right = load(tones + 1);
+  const I16 rise_left = load(tones + Tones::kSheet) - near_left;
+  const I16 rise_right = load(tones + Tones::kSheet + 1) - near_right;
+  const I16 left = near_left + times(rise_left, deep);
+  const I16 right = near_right + times(rise_right, deep);
+  return {blend(left, right, across), right - left, blend(rise_left, rise_right, across)};
+}
+
+// Opacity, red, green and blue.
+HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
+  tone = hn::Min(hn::Max(tone, all(0)), all(kLastKnotTone));
+  const I16 knot = hn::ShiftRight<5>(tone);
+  const I16 weight = hn::ShiftLeft<10>(tone) & all(kFull);
+  std::array<I16, 8> found;
+#if HWY_TARGET <= HWY_AVX3
+  HWY_UNROLL(8)
+  for (std::size_t index = 0; index < found.size(); ++index) {
+    const std::int16_t* const knots = palette.by_channel[index].data();
+    found[index] = I16{_mm512_permutex2var_epi16(load(knots).raw, knot.raw, load(knots + kWordLanes).raw)};
+  }
+#else
+  // Each lane's entry is loaded whole, and each block's eight entries are transposed.
+  alignas(64) std::array<std::uint16_t, kWordLanes> offsets;
+  hn::Store(hn::BitCast(kU16, hn::ShiftLeft<4>(knot)), kU16, offsets.data());
+  asm volatile("" : : "r"(offsets.data()) : "memory");  // Loading them is quicker than extracting them.
+  HWY_UNROLL(8)
+  for (std::size_t lane = 0; lane < found.size(); ++lane) {
+    found[lane] = hn::BitCast(kI16, load_pieces<16>([&](std::size_t block) {
+                                return as_u8(&palette.by_knot) + offsets[(8 * block) + lane];
+                              }));
+  }
+  HWY_UNROLL(3)
+  for (int turn = 0; turn < 3; ++turn) {
+    const std::array<I16, 8> before = found;
+    HWY_UNROLL(4)
+    for (std::size_t index = 0; index < 4; ++index) {
+      found[2 * index] = hn::InterleaveLower(kI16, before[index], before[index + 4]);
+      found[(2 * index) + 1] = hn::InterleaveUpper(kI16, before[index], before[index + 4]);
+    }
+  }
+#endif
+  const auto channel = [&](std::size_t c) HWY_ATTR { return found[2 * c] + times(found[(2 * c) + 1], weight); };
+  return {channel(0), channel(1), channel(2), channel(3)};
+}
+
+struct Lamp {
+  explicit Lamp(const Scene& scene)
+      : flat(all(scene.request().flat)),
+        diffuse(all(scene.request().diffuse)),
+        specular(all(scene.request().specular)),
+        too_low(all(scene.visible_tones().begin - 1)),
+        too_high(all(scene.visible_tones().end)) {
+    for (std::size_t index = 0; index < to_eye.size(); ++index)
+      to_eye[index] = all(scene.request().to_eye[index / 3][scene.axes()[index % 3]]);
+  }
+
+  // The squared cosine of the angle between the gradient and the ray.
+  [[nodiscard]] HWY_INLINE I16 facing(I16 across, I16 down, I16 deep) const {
+    const auto turned = [&](std::size_t row) HWY_ATTR {
+      return times(across, to_eye[3 * row]) + times(down, to_eye[(3 * row) + 1]) + times(deep, to_eye[(3 * row) + 2]);
+    };
+    const auto squares = [](I16 pairs) HWY_ATTR {
+      I32 odd = hn::Zero(kI32);
+      const I32 even = hn::ReorderWidenMulAccumulate(kI32, pairs, pairs, hn::Zero(kI32), odd);
+      return hn::RearrangeToOddPlusEven(even, odd);
+    };
+    const auto share = [&](I16 side_pairs, I16 front_pairs) HWY_ATTR {
+      const I32 front = squares(front_pairs);
+      const F32 ratio = hn::ConvertTo(kF32, front) / hn::ConvertTo(kF32, front + squares(side_pairs));
+      alignas(16) static constexpr Block kLowWords{0, 1, 4, 5, 8, 9, 12, 13};
+      return hn::BitCast(kU64, shuffle(hn::BitCast(kU8, to_word(ratio * hn::Set(kF32, kFull))), kLowWords));
+    };
+    const I16 x = turned(0);
+    const I16 y = turned(1);
+    const I16 z = turned(2);
+    return hn::BitCast(
+        kI16, hn::InterleaveLower(kU64, share(hn::InterleaveLower(kI16, x, y), hn::InterleaveLower(kI16, z, flat)),
+                                  share(hn::InterleaveUpper(kI16, x, y), hn::InterleaveUpper(kI16, z, flat))));
+  }
+
+  std::array<I16, 9> to_eye;
+  I16 flat;
+  I16 diffuse;
+  I16 specular;
+  I16 too_low;
+  I16 too_high;
+};
+
+// It lists the rows that show before it shades them, so that the long loops have no branch to mispredict.
+HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const Lamp& lamp) {
+  std::array<Blended, Tones::kRow + 1> blended;
+  const I16 across = weight_at(strip.across);
+  const I16 deep = weight_at(strip.deep);
+  for (std::size_t y = strip.first_voxel(), last = strip.last_voxel() + 1; y <= last; ++y)
+    blended[y] = blend_row(strip.tones + (y * Tones::kRow), across, deep);
+
+  const auto counts = mask_of(strip.lanes);
+  std::array<std::uint16_t, kMostRows + 1> listed;
+  std::size_t count = 0;
+  for (std::size_t row = 0; row < strip.rows; ++row) {
+    const std::size_t down = strip.down + (row * strip.row_step);
+    const Blended* const near = &blended[down >> kFractionBits];
+    const I16 tone = blend(near[0].tone, near[1].tone, weight_at(down));
+    const auto open = hn::And(counts, load(strip.rays + (row * strip.row_words)) < all(kFull));
+    listed[count] = row;
+    count += hn::AllFalse(kI16, hn::And(open, hn::And(tone > lamp.too_low, tone < lamp.too_high))) ? 0 : 1;
+  }
+
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::size_t row = listed[index];
+    const std::size_t down = strip.down + (row * strip.row_step);
+    const Blended* const near = &blended[down >> kFractionBits];
+    const I16 weight_down = weight_at(down);
+    const std::array<I16, 4> look = look_up(palette, blend(near[0].tone, near[1].tone, weight_down));
+    I16 facing = lamp.facing(blend(near[0].across, near[1].across, weight_down), near[1].tone - near[0].tone,
+                             blend(near[0].deep, near[1].deep, weight_down));
+    const I16 lit = clear_of(times(times(clear_of(facing), clear_of(facing)), lamp.diffuse));
+    for (int turn = 0; turn < 3; ++turn) facing = times(facing, facing);
+
+    std::int16_t* const rays = strip.rays + (row * strip.row_words);
+    const I16 opacity = load(rays);
+    const I16 weight = hn::IfThenElseZero(counts, times(clear_of(opacity), look[0]));
+    const I16 gleam = times(weight, times(facing, lamp.specular));
+    const I16 glow = times(weight, lit);
+    store(hn::IfThenElse(counts, stopped(opacity + weight), opacity), rays);
+    HWY_UNROLL(3)
+    for (std::size_t channel = 1; channel < 4; ++channel) {
+      std::int16_t* const colour = rays + (channel * strip.channel_words);
+      store(load(colour) + times(glow, look[channel]) + gleam, colour);
+    }
+  }
+  return count;
+}
+
+template <bool kNearest>
+HWY_INLINE std::size_t raise(const Strip& strip) {
+  std::array<I16, Tones::kRow + 1> blended;
+  if constexpr (!kNearest) {
+    for (std::size_t y = strip.first_voxel(), last = strip.last_voxel() + 1; y <= last; ++y)
+      blended[y] = blend_row(strip.tones + (y * Tones::kRow), weight_at(strip.across), weight_at(strip.deep)).tone;
+  }
+  const auto counts = mask_of(strip.lanes);
+  for (std::size_t row = 0; row < strip.rows; ++row) {
+    const std::size_t down = strip.down + (row * strip.row_step);
+    const std::size_t y = down >> kFractionBits;
+    const I16 tone =
+        kNearest ? load(strip.tones + (y * Tones::kRow)) : blend(blended[y], blended[y + 1], weight_at(down));
+    std::int16_t* const rays = strip.rays + (row * strip.row_words);
+    store(hn::Max(load(rays), hn::IfThenElseZero(counts, tone)), rays);
+  }
+  return strip.rows;
+}
+
+std::size_t march_through(const Scene& scene, const Palette& palette, const Tones& tones, const Dims& corner,
+                          const Region& region, Layer& layer) {
+  const Lamp lamp(scene);
+  const Shadow shadow = layer.shadow();
+  const Range planes = scene.planes_in(region);
+  const RenderMode mode = scene.request().mode;
+  const std::int64_t row_step = scene.request().row_step;
+  const auto origin = [&](std::size_t index) { return static_cast<std::int32_t>(corner[scene.axes()[index]]); };
+  const auto local = [&](std::size_t index) {
+    return Range{region[index].begin - origin(index), region[index].end - origin(index)};
+  };
+  const Range columns = local(0);
+  const std::uint32_t owned_rows = (std::uint64_t{1} << local(1).end) - (std::uint64_t{1} << local(1).begin);
+  const std::size_t far = scene.nearest() ? 0 : 1;
+  std::size_t added = 0;
+  for (std::size_t phase = 0; phase < layer.phases(); ++phase) {
+    for (std::int64_t k = planes.begin; k < planes.end; ++k) {
+      const auto at = [&](std::size_t index) { return (k * scene.step(index)) + scene.bias() - (origin(index) * kOne); };
+      const std::size_t sheet = at(2) >> kFractionBits;
+      std::uint32_t bright = tones.bright[sheet] | tones.bright[sheet + far];
+      bright = (bright | (bright >> far)) & owned_rows;
+      if (bright == 0) continue;
+      const Range rows = within(shadow.rows, divide_up((std::countr_zero(bright) * kOne) - at(1), row_step),
+                                divide_up((std::bit_width(bright) * kOne) - at(1), row_step));
+      const std::int64_t across = at(0) + static_cast<std::int64_t>(phase * kOne / layer.phases());
+      const std::int64_t shift = across >> kFractionBits;  // From a column of rays to its voxel.
+      const Range lanes = within(columns, shadow.columns.begin + shift, shadow.columns.end + shift);
+      if (rows.empty() || lanes.empty()) continue;
+      constexpr auto kLanes = static_cast<std::int32_t>(kWordLanes);
+      for (std::int32_t lane = lanes.begin / kLanes * kLanes; lane < lanes.end; lane += kLanes) {
+        const Strip strip{
+            .tones = &tones.words[(sheet * Tones::kSheet) + lane],
+            .across = across,
+            .deep = at(2),
+            .down = static_cast<std::int32_t>(at(1) + (rows.begin * row_step)),
+            .row_step = static_cast<std::int32_t>(row_step),
+            .rows = rows.size(),
+            .rays = layer.line(((rows.begin - shadow.rows.begin) * layer.phases()) + phase) +
+                    (lane - shift - shadow.columns.begin),
+            .row_words = layer.phases() * layer.line_words(),
+            .channel_words = layer.channel_words(),
+            .lanes = within({0, kLanes}, lanes.begin - lane, lanes.end - lane)};
+        if (mode == RenderMode::shaded) {
+          added += shade(strip, palette, lamp);
+        } else {
+          added += mode == RenderMode::maximum ? raise<false>(strip) : raise<true>(strip);
+        }
+      }
+    }
+  }
+  return added * kWordLanes;
+}
+
+}  // namespace microtome::render::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace microtome::render {
+
+HWY_EXPORT(march_through);
+
+Palette::Palette(const RenderRequest& request) {
+  for (std::size_t channel = 0; channel < request.table.size(); ++channel) {
+    const auto& knots = request.table[channel];
+    for (std::size_t knot = 0; knot < knots.size(); ++knot) {
+      by_knot[knot][2 * channel] = by_channel[2 * channel][knot] = knots[knot];
+      by_knot[knot][(2 * channel) + 1] = by_channel[(2 * channel) + 1][knot] =
+          static_cast<std::int16_t>(knots[std::min(knot + 1, knots.size() - 1)] - knots[knot]);
+    }
+  }
+}
+
+std::size_t march(const Scene& scene, const Palette& palette, const Tones& tones, const Dims& corner,
+                  const Region& region, Layer& layer) {
+  return HWY_DYNAMIC_DISPATCH(march_through)(scene, palette, tones, corner, region, layer);
+}
+
+}  // namespace microtome::render
+#endif
