@@ -124,13 +124,14 @@ class Rendering {
     if (request_.mode == RenderMode::nearest_maximum) return {tone(0, 0, 0)};
     const auto deep = [&](int a, int b) { return blend(tone(a, b, 0), tone(a, b, 1), weight(c_)); };
     const auto row = [&](int b) { return blend(deep(0, b), deep(1, b), weight(a_)); };
-    const auto rise = [&](int b) {
-      return blend(tone(0, b, 1) - tone(0, b, 0), tone(1, b, 1) - tone(1, b, 0), weight(a_));
-    };
+    const auto pair = [&](int a, int b) { return tone(a, b, 0) + tone(a, b, 1); };
+    const auto rise = [&](int a, int b) { return tone(a, b, 1) - tone(a, b, 0); };
     Sample sample{blend(row(0), row(1), weight(b_))};
-    sample.gradient[a_] = blend(deep(1, 0) - deep(0, 0), deep(1, 1) - deep(0, 1), weight(b_));
-    sample.gradient[b_] = row(1) - row(0);
-    sample.gradient[c_] = blend(rise(0), rise(1), weight(b_));
+    for (int side = 0; side < 2; ++side) {
+      sample.gradient[a_] += (pair(1, side) - pair(0, side)) >> 1;
+      sample.gradient[b_] += (pair(side, 1) >> 1) - (pair(side, 0) >> 1);
+      sample.gradient[c_] += (rise(0, side) + rise(1, side)) >> 1;
+    }
     return sample;
   }
 

@@ -40,21 +40,22 @@ HWY_INLINE auto mask_of(const Range& lanes) {
   return hn::AndNot(hn::FirstN(kI16, lanes.begin), hn::FirstN(kI16, lanes.end));
 }
 
-// A row of voxels, blended on the other two axes, and its gradients along those.
-struct Blended {
-  I16 tone;
-  I16 across;
-  I16 deep;
-};
+// The strip's rows of voxels, blended on the other two axes.
+using Blended = std::array<I16, Tones::kRow + 1>;
 
-HWY_INLINE Blended blend_row(const std::int16_t* tones, I16 across, I16 deep) {
-  const I16 near_left = load(tones);
-  const I16 near_right = load(tones + 1);
-  const I16 rise_left = load(tones + Tones::kSheet) - near_left;
-  const I16 rise_right = load(tones + Tones::kSheet + 1) - near_right;
-  const I16 left = near_left + times(rise_left, deep);
-  const I16 right = near_right + times(rise_right, deep);
-  return {blend(left, right, across), right - left, blend(rise_left, rise_right, across)};
+HWY_INLINE void blend_rows(const Strip& strip, Blended& blended) {
+  const I16 across = weight_at(strip.across);
+  const I16 deep = weight_at(strip.deep);
+  for (std::size_t y = strip.first_voxel(), last = strip.last_voxel() + 1; y <= last; ++y) {
+    const std::int16_t* const near = strip.tones + (y * Tones::kRow);
+    blended[y] = blend(blend(load(near), load(near + Tones::kSheet), deep),
+                       blend(load(near + 1), load(near + Tones::kSheet + 1), deep), across);
+  }
+}
+
+HWY_INLINE I16 tone_at(const Blended& blended, std::size_t down) {
+  const I16* const near = &blended[down >> kFractionBits];
+  return blend(near[0], near[1], weight_at(down));
 }
 
 // Opacity, red, green and blue.
@@ -94,6 +95,17 @@ HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
   return {channel(0), channel(1), channel(2), channel(3)};
 }
 
+struct Light {
+  I16 lit;
+  I16 gleam;
+};
+
+// The lights between two sheets, for a vector's width of each row. Samples there share them.
+struct Lights {
+  std::array<Light, Tones::kRow> rows;
+  std::uint32_t known = 0;
+};
+
 struct Lamp {
   explicit Lamp(const Scene& scene)
       : flat(all(scene.request().flat)),
@@ -129,6 +141,23 @@ struct Lamp {
                                   share(hn::InterleaveUpper(kI16, x, y), hn::InterleaveUpper(kI16, z, flat))));
   }
 
+  // The light on the eight voxels from each lane of `near`.
+  [[nodiscard]] HWY_INLINE Light shine_on(const std::int16_t* near) const {
+    const auto halves = [](const std::int16_t* row) HWY_ATTR {
+      const auto voxel = [&](std::size_t x, std::size_t z) HWY_ATTR { return load(row + x + (z * Tones::kSheet)); };
+      const I16 left = voxel(0, 0) + voxel(0, 1);
+      const I16 right = voxel(1, 0) + voxel(1, 1);
+      return std::array{hn::ShiftRight<1>(right - left), hn::ShiftRight<1>(left) + hn::ShiftRight<1>(right),
+                        hn::ShiftRight<1>((voxel(0, 1) - voxel(0, 0)) + (voxel(1, 1) - voxel(1, 0)))};
+    };
+    const auto top = halves(near);
+    const auto bottom = halves(near + Tones::kRow);
+    I16 share = facing(top[0] + bottom[0], bottom[1] - top[1], top[2] + bottom[2]);
+    const I16 lit = clear_of(times(times(clear_of(share), clear_of(share)), diffuse));
+    for (int turn = 0; turn < 3; ++turn) share = times(share, share);
+    return {lit, times(share, specular)};
+  }
+
   std::array<I16, 9> to_eye;
   I16 flat;
   I16 diffuse;
@@ -138,41 +167,40 @@ struct Lamp {
 };
 
 // It lists the rows that show before it shades them, so that the long loops have no branch to mispredict.
-HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const Lamp& lamp) {
-  std::array<Blended, Tones::kRow + 1> blended;
-  const I16 across = weight_at(strip.across);
-  const I16 deep = weight_at(strip.deep);
-  for (std::size_t y = strip.first_voxel(), last = strip.last_voxel() + 1; y <= last; ++y)
-    blended[y] = blend_row(strip.tones + (y * Tones::kRow), across, deep);
-
+HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const Lamp& lamp, Lights& lights) {
+  Blended blended;
+  blend_rows(strip, blended);
   const auto counts = mask_of(strip.lanes);
   std::array<std::uint16_t, kMostRows + 1> listed;
   std::size_t count = 0;
+  std::uint32_t needed = 0;
   for (std::size_t row = 0; row < strip.rows; ++row) {
     const std::size_t down = strip.down + (row * strip.row_step);
-    const Blended* const near = &blended[down >> kFractionBits];
-    const I16 tone = blend(near[0].tone, near[1].tone, weight_at(down));
+    const I16 tone = tone_at(blended, down);
     const auto open = hn::And(counts, load(strip.rays + (row * strip.row_words)) < all(kFull));
+    const std::uint32_t shows =
+        hn::AllFalse(kI16, hn::And(open, hn::And(tone > lamp.too_low, tone < lamp.too_high))) ? 0 : 1;
     listed[count] = row;
-    count += hn::AllFalse(kI16, hn::And(open, hn::And(tone > lamp.too_low, tone < lamp.too_high))) ? 0 : 1;
+    count += shows;
+    needed |= shows << (down >> kFractionBits);
   }
+
+  for (std::uint32_t left = needed & ~lights.known; left != 0; left &= left - 1) {
+    const std::size_t y = std::countr_zero(left);
+    lights.rows[y] = lamp.shine_on(strip.tones + (y * Tones::kRow));
+  }
+  lights.known |= needed;
 
   for (std::size_t index = 0; index < count; ++index) {
     const std::size_t row = listed[index];
     const std::size_t down = strip.down + (row * strip.row_step);
-    const Blended* const near = &blended[down >> kFractionBits];
-    const I16 weight_down = weight_at(down);
-    const std::array<I16, 4> look = look_up(palette, blend(near[0].tone, near[1].tone, weight_down));
-    I16 facing = lamp.facing(blend(near[0].across, near[1].across, weight_down), near[1].tone - near[0].tone,
-                             blend(near[0].deep, near[1].deep, weight_down));
-    const I16 lit = clear_of(times(times(clear_of(facing), clear_of(facing)), lamp.diffuse));
-    for (int turn = 0; turn < 3; ++turn) facing = times(facing, facing);
-
+    const std::array<I16, 4> look = look_up(palette, tone_at(blended, down));
+    const Light& light = lights.rows[down >> kFractionBits];
     std::int16_t* const rays = strip.rays + (row * strip.row_words);
     const I16 opacity = load(rays);
     const I16 weight = hn::IfThenElseZero(counts, times(clear_of(opacity), look[0]));
-    const I16 gleam = times(weight, times(facing, lamp.specular));
-    const I16 glow = times(weight, lit);
+    const I16 gleam = times(weight, light.gleam);
+    const I16 glow = times(weight, light.lit);
     store(hn::IfThenElse(counts, stopped(opacity + weight), opacity), rays);
     HWY_UNROLL(3)
     for (std::size_t channel = 1; channel < 4; ++channel) {
@@ -185,17 +213,14 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
 
 template <bool kNearest>
 HWY_INLINE std::size_t raise(const Strip& strip) {
-  std::array<I16, Tones::kRow + 1> blended;
-  if constexpr (!kNearest) {
-    for (std::size_t y = strip.first_voxel(), last = strip.last_voxel() + 1; y <= last; ++y)
-      blended[y] = blend_row(strip.tones + (y * Tones::kRow), weight_at(strip.across), weight_at(strip.deep)).tone;
-  }
+  Blended blended;
+  if constexpr (!kNearest) blend_rows(strip, blended);
   const auto counts = mask_of(strip.lanes);
   for (std::size_t row = 0; row < strip.rows; ++row) {
     const std::size_t down = strip.down + (row * strip.row_step);
     const std::size_t y = down >> kFractionBits;
     const I16 tone =
-        kNearest ? load(strip.tones + (y * Tones::kRow)) : blend(blended[y], blended[y + 1], weight_at(down));
+        kNearest ? load(strip.tones + (y * Tones::kRow)) : tone_at(blended, down);
     std::int16_t* const rays = strip.rays + (row * strip.row_words);
     store(hn::Max(load(rays), hn::IfThenElseZero(counts, tone)), rays);
   }
@@ -217,7 +242,8 @@ std::size_t march_through(const Scene& scene, const Palette& palette, const Tone
   const std::uint32_t owned_rows = (std::uint64_t{1} << local(1).end) - (std::uint64_t{1} << local(1).begin);
   const std::size_t far = scene.nearest() ? 0 : 1;
   std::size_t added = 0;
-  for (std::size_t phase = 0; phase < layer.phases(); ++phase) {
+  std::array<Lights, Tones::kRow / kWordLanes> lights;
+  std::size_t lit_sheet = SIZE_MAX;
     for (std::int64_t k = planes.begin; k < planes.end; ++k) {
       const auto at = [&](std::size_t index) { return (k * scene.step(index)) + scene.bias() - (origin(index) * kOne); };
       const std::size_t sheet = at(2) >> kFractionBits;
@@ -226,10 +252,15 @@ std::size_t march_through(const Scene& scene, const Palette& palette, const Tone
       if (bright == 0) continue;
       const Range rows = within(shadow.rows, divide_up((std::countr_zero(bright) * kOne) - at(1), row_step),
                                 divide_up((std::bit_width(bright) * kOne) - at(1), row_step));
+      if (rows.empty()) continue;
+      if (std::exchange(lit_sheet, sheet) != sheet) {
+        for (Lights& each : lights) each.known = 0;
+      }
+      for (std::size_t phase = 0; phase < layer.phases(); ++phase) {
       const std::int64_t across = at(0) + static_cast<std::int64_t>(phase * kOne / layer.phases());
       const std::int64_t shift = across >> kFractionBits;  // From a column of rays to its voxel.
       const Range lanes = within(columns, shadow.columns.begin + shift, shadow.columns.end + shift);
-      if (rows.empty() || lanes.empty()) continue;
+      if (lanes.empty()) continue;
       constexpr auto kLanes = static_cast<std::int32_t>(kWordLanes);
       for (std::int32_t lane = lanes.begin / kLanes * kLanes; lane < lanes.end; lane += kLanes) {
         const Strip strip{
@@ -245,7 +276,7 @@ std::size_t march_through(const Scene& scene, const Palette& palette, const Tone
             .channel_words = layer.channel_words(),
             .lanes = within({0, kLanes}, lanes.begin - lane, lanes.end - lane)};
         if (mode == RenderMode::shaded) {
-          added += shade(strip, palette, lamp);
+          added += shade(strip, palette, lamp, lights[lane / kLanes]);
         } else {
           added += mode == RenderMode::maximum ? raise<false>(strip) : raise<true>(strip);
         }

@@ -30,7 +30,7 @@ inline constexpr std::int16_t kMostTone = 9215;
 inline constexpr std::int16_t kKnotTones = 32;
 inline constexpr std::int16_t kLastKnotTone = kKnotTones * (RenderRequest::kKnots - 1);
 inline constexpr std::int16_t kWhiteTone = 255 * 8;  // In a maximum.
-inline constexpr int kMaxTurnSum = 46000;            // Of the magnitudes in a row of `to_eye`.
+inline constexpr int kMaxTurnSum = 23000;            // Of the magnitudes in a row of `to_eye`.
 
 // The scan's axes along which run the columns of rays, their rows, and the rays themselves.
 using Axes = std::array<std::size_t, 3>;

@@ -132,7 +132,7 @@ void light(const Lattice& lattice, const Camera& camera, RenderRequest& request)
     finest = std::max(finest, length({rows[0][axis], rows[1][axis], rows[2][axis]}));
   for (std::size_t row = 0; row < 3; ++row) {
     for (std::size_t axis = 0; axis < 3; ++axis)
-      request.to_eye[row][axis] = std::lrint(rows[row][axis] / finest * ((kMaxTurnSum / 3) - 1));
+      request.to_eye[row][axis] = std::lrint(rows[row][axis] / finest * ((kMaxTurnSum / 3.0) - 1));
   }
   request.flat = 12;
   request.diffuse = kFull * 3 / 4;

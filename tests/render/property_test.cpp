@@ -52,8 +52,8 @@ void pick_look(Dice& dice, VoxelType type, bool wavy, RenderRequest& request) {
       request.table[channel][knot] = solid ? kWhite : dice.below(kWhite + 1);
   }
   for (auto& row : request.to_eye) {
-    for (std::int16_t& entry : row) entry = dice.pick({-15333.0, 15333.0, dice.between(-15333, 15333)});
-    if (dice.below(5) == 0) row = {0, -32768, 13232};
+    for (std::int16_t& entry : row) entry = dice.pick({-7666.0, 7666.0, dice.between(-7666, 7666)});
+    if (dice.below(5) == 0) row = {0, -23000, 0};
   }
   request.flat = dice.pick({1, 20, 8192});
   request.diffuse = dice.pick({0, 20000, 32767});
