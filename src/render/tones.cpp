@@ -4,9 +4,10 @@
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "render/tones.cpp"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
-#include "geometry/bricks-inl.h"
+#include "geometry/bricks.h"
 #include "render/light-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -18,29 +19,34 @@ using geometry::kLineBytes;
 
 constexpr std::size_t kAcross = Tones::kRow / kBrickSide;
 
-// As `widen`, with x and y exchanged if `turned`.
-HWY_INLINE BrickWords read_brick(const Bricks& bricks, std::size_t brick, bool turned) {
-  if (!turned) return widen(bricks, brick);
-  alignas(16) static constexpr Block kTurn{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
+using BrickWords = std::array<U16, kLineBytes / kWordLanes>;
+
+// Which bricks are wide cannot be predicted near a surface, so a narrow one reads a line of zeros.
+HWY_INLINE const std::byte* high_line(const Bricks& bricks, std::uint16_t note) {
+  alignas(64) static constexpr std::array<std::byte, kLineBytes> kZeros{};
+  return __builtin_unpredictable(note % 2 != 0) ? bricks.high_bytes(note) : kZeros.data();
+}
+
+// With kTurned, x and y are exchanged.
+template <bool kTurned>
+HWY_INLINE BrickWords read_brick(const Bricks& bricks, std::size_t brick) {
   const auto read_line = [](const std::byte* line) HWY_ATTR {
-    alignas(64) std::array<std::uint8_t, kLineBytes> bytes;
-    for (std::size_t at = 0; at < kLineBytes; at += kVectorBytes)
-      hn::Store(shuffle(hn::Load(kU8, as_u8(line + at)), kTurn), kU8, &bytes[at]);
+    alignas(16) static constexpr Block kTurn{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
+    alignas(64) std::array<std::uint8_t, kLineBytes> turned;
+    for (std::size_t at = 0; kTurned && at < kLineBytes; at += kVectorBytes)
+      hn::Store(shuffle(hn::Load(kU8, as_u8(line + at)), kTurn), kU8, &turned[at]);
+    const std::uint8_t* const bytes = kTurned ? turned.data() : as_u8(line);
+    const hn::Rebind<std::uint8_t, hn::ScalableTag<std::uint16_t>> half;
     BrickWords words;
-    for (std::size_t piece = 0; piece < words.size(); ++piece) {
-      const hn::Rebind<std::uint8_t, hn::ScalableTag<std::uint16_t>> half;
-      words[piece] = hn::PromoteTo(kU16, hn::Load(half, &bytes[piece * kWordLanes]));
-    }
+    for (std::size_t piece = 0; piece < words.size(); ++piece)
+      words[piece] = hn::PromoteTo(kU16, hn::Load(half, bytes + (piece * kWordLanes)));
     return words;
   };
   const std::uint16_t note = bricks.notes()[brick];
+  const U16 base = hn::Set(kU16, note & ((note % 2) - 1));
+  const BrickWords high = read_line(high_line(bricks, note));
   BrickWords words = read_line(bricks.bytes(brick));
-  if (note % 2 == 0) {
-    for (U16& piece : words) piece += hn::Set(kU16, note);
-    return words;
-  }
-  const BrickWords high = read_line(bricks.high_bytes(note));
-  for (std::size_t piece = 0; piece < words.size(); ++piece) words[piece] |= hn::ShiftLeft<8>(high[piece]);
+  for (std::size_t piece = 0; piece < words.size(); ++piece) words[piece] += base + hn::ShiftLeft<8>(high[piece]);
   return words;
 }
 
@@ -78,21 +84,34 @@ HWY_INLINE I16 to_tones(U16 lows, U16 highs, F32 low, F32 scale) {
 }
 
 // Eight bricks side by side make 16 rows. Each brick's block of 8 words has its part of two of them.
-template <VoxelType kType>
+template <VoxelType kType, bool kTurned>
 void unpack_as(const Scene& scene, const std::byte* extent, Tones& tones) {
   const std::size_t axis = scene.request().axis;
-  const bool turned = axis == 0;
   const F32 low = hn::Set(kF32, scene.request().low);
   const F32 scale = hn::Set(kF32, scene.request().scale);
   const I16 too_dim = all(scene.visible_tones().begin - 1);
+  // The lines of a later slab of bricks are asked for in the order of their addresses.
+  constexpr std::size_t kAhead = 128;
+  const auto fetch = [&](std::size_t brick) HWY_ATTR {
+    for (std::size_t channel = 0; channel < geometry::channel_count(kType); ++channel) {
+      const Bricks bricks(extent, channel);
+      __builtin_prefetch(bricks.bytes(brick), 0, 2);
+      __builtin_prefetch(high_line(bricks, bricks.notes()[brick]), 0, 2);
+    }
+  };
+  for (std::size_t line = 0; line < geometry::kNoteLines; ++line)
+    hwy::Prefetch(extent + geometry::kExtentVoxels + (line * kLineBytes));
+  std::size_t fetched = 0;
+  while (fetched < kAhead) fetch(fetched++);
   tones.bright.fill(0);
   alignas(64) std::array<std::array<std::int16_t, kLineBytes>, kAcross> bricks;
   for (std::size_t z = 0; z < kAcross; ++z) {
-    for (std::size_t y = 0; y < kAcross; ++y) {  // If `turned`, y and x stand for each other.
+    for (std::size_t y = 0; y < kAcross; ++y) {  // If kTurned, y and x stand for each other.
       for (std::size_t x = 0; x < kAcross; ++x) {
-        const std::size_t brick = turned ? geometry::brick_at(y, x, z) : geometry::brick_at(x, y, z);
-        const BrickWords lows = read_brick(Bricks(extent, 0), brick, turned);
-        const BrickWords highs = voxel_bytes(kType) == 4 ? read_brick(Bricks(extent, 1), brick, turned) : lows;
+        const std::size_t brick = kTurned ? geometry::brick_at(y, x, z) : geometry::brick_at(x, y, z);
+        const BrickWords lows = read_brick<kTurned>(Bricks(extent, 0), brick);
+        if (fetched < geometry::kBricks) fetch(fetched++);
+        const BrickWords highs = voxel_bytes(kType) == 4 ? read_brick<kTurned>(Bricks(extent, 1), brick) : lows;
         for (std::size_t piece = 0; piece < lows.size(); ++piece)
           store(to_tones<kType>(lows[piece], highs[piece], low, scale), &bricks[x][piece * kWordLanes]);
       }
@@ -121,6 +140,11 @@ void unpack_as(const Scene& scene, const std::byte* extent, Tones& tones) {
       }
     }
   }
+}
+
+template <VoxelType kType>
+void unpack_as(const Scene& scene, const std::byte* extent, Tones& tones) {
+  (scene.request().axis == 0 ? unpack_as<kType, true> : unpack_as<kType, false>)(scene, extent, tones);
 }
 
 void unpack(const Scene& scene, const std::byte* extent, Tones& tones) {
