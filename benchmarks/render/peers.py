@@ -91,7 +91,7 @@ class Vtk:
         for value, share, *rgb in shot.curve:
             opacity.AddPoint(value, share)
             colour.AddRGBPoint(value, *((1, 1, 1) if maximum else rgb))
-        look = vtk.vtkVolumeProperty(ambient=0.25, diffuse=0.75, specular=0.11, specular_power=16)
+        look = vtk.vtkVolumeProperty(ambient=0.2, diffuse=0.8, specular=0.08, specular_power=16)
         look.SetShade(not maximum)
         look.SetInterpolationTypeToLinear()
         look.SetScalarOpacity(opacity)

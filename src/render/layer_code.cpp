@@ -15,7 +15,7 @@
 #define MICROTOME_RENDER_STROKE
 namespace microtome::render {
 
-constexpr geometry::Predictor kPredictor = geometry::Predictor::left;
+constexpr geometry::Predictor kPredictor = geometry::Predictor::none;
 
 // The runs of one line from the first to the last that are not all zeros. One of no runs ends the layer.
 struct Stroke {

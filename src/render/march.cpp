@@ -117,11 +117,26 @@ struct Lamp {
       to_eye[index] = all(scene.request().to_eye[index / 3][scene.axes()[index % 3]]);
   }
 
-  // The squared cosine of the angle between the gradient and the ray.
-  [[nodiscard]] HWY_INLINE I16 facing(I16 across, I16 down, I16 deep) const {
-    const auto turned = [&](std::size_t row) HWY_ATTR {
-      return times(across, to_eye[3 * row]) + times(down, to_eye[(3 * row) + 1]) + times(deep, to_eye[(3 * row) + 2]);
+  // The gradient of the eight voxels from each lane of `near`, as the eye sees it.
+  [[nodiscard]] HWY_INLINE std::array<I16, 3> gradient(const std::int16_t* near) const {
+    const auto halves = [](const std::int16_t* row) HWY_ATTR {
+      const auto voxel = [&](std::size_t x, std::size_t z) HWY_ATTR { return load(row + x + (z * Tones::kSheet)); };
+      const I16 left = voxel(0, 0) + voxel(0, 1);
+      const I16 right = voxel(1, 0) + voxel(1, 1);
+      return std::array{hn::ShiftRight<1>(right - left), hn::ShiftRight<1>(left) + hn::ShiftRight<1>(right),
+                        hn::ShiftRight<1>((voxel(0, 1) - voxel(0, 0)) + (voxel(1, 1) - voxel(1, 0)))};
     };
+    const auto top = halves(near);
+    const auto bottom = halves(near + Tones::kRow);
+    const auto turned = [&](std::size_t row) HWY_ATTR {
+      return times(top[0] + bottom[0], to_eye[3 * row]) + times(bottom[1] - top[1], to_eye[(3 * row) + 1]) +
+             times(top[2] + bottom[2], to_eye[(3 * row) + 2]);
+    };
+    return {turned(0), turned(1), turned(2)};
+  }
+
+  // The squared cosine of the angle between a gradient and the ray.
+  [[nodiscard]] HWY_INLINE I16 facing(const std::array<I16, 3>& gradient) const {
     const auto squares = [](I16 pairs) HWY_ATTR {
       I32 odd = hn::Zero(kI32);
       const I32 even = hn::ReorderWidenMulAccumulate(kI32, pairs, pairs, hn::Zero(kI32), odd);
@@ -133,29 +148,28 @@ struct Lamp {
       alignas(16) static constexpr Block kLowWords{0, 1, 4, 5, 8, 9, 12, 13};
       return hn::BitCast(kU64, shuffle(hn::BitCast(kU8, to_word(ratio * hn::Set(kF32, kFull))), kLowWords));
     };
-    const I16 x = turned(0);
-    const I16 y = turned(1);
-    const I16 z = turned(2);
+    const auto& [x, y, z] = gradient;
     return hn::BitCast(
         kI16, hn::InterleaveLower(kU64, share(hn::InterleaveLower(kI16, x, y), hn::InterleaveLower(kI16, z, flat)),
                                   share(hn::InterleaveUpper(kI16, x, y), hn::InterleaveUpper(kI16, z, flat))));
   }
 
-  // The light on the eight voxels from each lane of `near`.
-  [[nodiscard]] HWY_INLINE Light shine_on(const std::int16_t* near) const {
-    const auto halves = [](const std::int16_t* row) HWY_ATTR {
-      const auto voxel = [&](std::size_t x, std::size_t z) HWY_ATTR { return load(row + x + (z * Tones::kSheet)); };
-      const I16 left = voxel(0, 0) + voxel(0, 1);
-      const I16 right = voxel(1, 0) + voxel(1, 1);
-      return std::array{hn::ShiftRight<1>(right - left), hn::ShiftRight<1>(left) + hn::ShiftRight<1>(right),
-                        hn::ShiftRight<1>((voxel(0, 1) - voxel(0, 0)) + (voxel(1, 1) - voxel(1, 0)))};
+  // Finds the lights of the `needed` rows. One loop would be a chain too long for the CPU to overlap its turns.
+  HWY_INLINE void shine_on(const std::int16_t* tones, std::uint32_t needed, Lights& lights) const {
+    needed &= ~lights.known;
+    lights.known |= needed;
+    const auto each_row = [&](const auto& work) HWY_ATTR {
+      for (std::uint32_t left = needed; left != 0; left &= left - 1) work(std::countr_zero(left));
     };
-    const auto top = halves(near);
-    const auto bottom = halves(near + Tones::kRow);
-    I16 share = facing(top[0] + bottom[0], bottom[1] - top[1], top[2] + bottom[2]);
-    const I16 lit = clear_of(times(times(clear_of(share), clear_of(share)), diffuse));
-    for (int turn = 0; turn < 3; ++turn) share = times(share, share);
-    return {lit, times(share, specular)};
+    std::array<std::array<I16, 3>, Tones::kRow> gradients;
+    each_row([&](std::size_t y) HWY_ATTR { gradients[y] = gradient(tones + (y * Tones::kRow)); });
+    each_row([&](std::size_t y) HWY_ATTR { gradients[y][0] = facing(gradients[y]); });
+    each_row([&](std::size_t y) HWY_ATTR {
+      I16 share = gradients[y][0];
+      lights.rows[y].lit = clear_of(times(times(clear_of(share), clear_of(share)), diffuse));
+      for (int turn = 0; turn < 3; ++turn) share = times(share, share);
+      lights.rows[y].gleam = times(share, specular);
+    });
   }
 
   std::array<I16, 9> to_eye;
@@ -185,12 +199,7 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
     needed |= shows << (down >> kFractionBits);
   }
 
-  for (std::uint32_t left = needed & ~lights.known; left != 0; left &= left - 1) {
-    const std::size_t y = std::countr_zero(left);
-    lights.rows[y] = lamp.shine_on(strip.tones + (y * Tones::kRow));
-  }
-  lights.known |= needed;
-
+  lamp.shine_on(strip.tones, needed, lights);
   for (std::size_t index = 0; index < count; ++index) {
     const std::size_t row = listed[index];
     const std::size_t down = strip.down + (row * strip.row_step);
@@ -201,7 +210,7 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
     const I16 weight = hn::IfThenElseZero(counts, times(clear_of(opacity), look[0]));
     const I16 gleam = times(weight, light.gleam);
     const I16 glow = times(weight, light.lit);
-    store(hn::IfThenElse(counts, stopped(opacity + weight), opacity), rays);
+    store(stopped(opacity + weight), rays);
     HWY_UNROLL(3)
     for (std::size_t channel = 1; channel < 4; ++channel) {
       std::int16_t* const colour = rays + (channel * strip.channel_words);

@@ -9,7 +9,7 @@ namespace {
 constexpr Vec3 kSkin{0.87, 0.65, 0.53};
 constexpr Vec3 kFlesh{0.75, 0.22, 0.18};
 constexpr Vec3 kSoftBone{0.78, 0.62, 0.46};
-constexpr Vec3 kBone{0.88, 0.84, 0.74};
+constexpr Vec3 kBone{0.86, 0.82, 0.72};
 
 // A point of a preset stands at some Hounsfield units, or at a share of the display window.
 struct Stop {

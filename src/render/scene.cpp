@@ -128,7 +128,8 @@ Result<Scene> Scene::make(const geometry::Shape& shape, const RenderRequest& req
   MT_TRY(check_look(request));
   MT_TRY(check_clip(geometry::grid_of(shape, request.level).dims, request));
   const Scene scene(shape, request);
-  const std::uint64_t rays = scene.window_.columns.size() * scene.window_.rows.size() * request.phases;
+  // A row of rays takes whole runs of words, so it counts as wider than it is.
+  const std::uint64_t rays = (scene.window_.columns.size() + 64) * scene.window_.rows.size() * request.phases;
   const auto rays_in_reach = [&](std::size_t n) { return scene.nearest() ? (scene.reach()[n] >> 15) + 1 : 1; };
   if (rays > kMaxRays || rays * scene.planes_in(scene.clip_).size() > kMaxSamples ||
       rays_in_reach(0) * rays_in_reach(1) * request.width * request.height > 1 << 28) {

@@ -135,8 +135,8 @@ void light(const Lattice& lattice, const Camera& camera, RenderRequest& request)
       request.to_eye[row][axis] = std::lrint(rows[row][axis] / finest * ((kMaxTurnSum / 3.0) - 1));
   }
   request.flat = 12;
-  request.diffuse = kFull * 3 / 4;
-  request.specular = kWhite / 9;
+  request.diffuse = kFull * 4 / 5;
+  request.specular = kWhite / 12;
 }
 
 }  // namespace
