@@ -22,7 +22,7 @@ struct Stop {
 std::vector<Stop> stops_of(std::string_view name) {
   if (name == "bone") return {{150, 0.55, 0, kSoftBone}, {320, 0.7, 0.6, kBone}, {900, 1, 0.97, kBone}};
   if (name == "skin") return {{-600, 0.12, 0, kSkin}, {-300, 0.25, 0.85, kSkin}, {200, 0.6, 0.97, kSkin}};
-  if (name == "maximum") return {{-200, 0, 0, {}}, {1800, 1, 1, {1, 1, 1}}};
+  if (name == "maximum") return {{-200, 0, 0, {}}, {2200, 1, 1, {1, 1, 1}}};
   if (name != "translucent") return {};
   return {{-600, 0.1, 0, kSkin},        {-350, 0.2, 0.03, kSkin},  {-120, 0.3, 0.004, kSkin},
           {40, 0.5, 0.008, kFlesh},     {180, 0.7, 0.02, kFlesh}, {400, 0.85, 0.06, kSoftBone},

@@ -117,7 +117,8 @@ Box halved_box(const Box& voxels, const geometry::Halvings& halvings) {
 
 Result<Scene> Scene::make(const geometry::Shape& shape, const RenderRequest& request) {
   MT_TRY(geometry::check_shape(shape));
-  if (shape.type == VoxelType::rgb8) return fail(Code::invalid, "a scan of colours has no 3-D view");
+  if (std::ranges::count(kGreyTypes, shape.type) == 0)
+    return fail(Code::invalid, "a scan of {} voxels has no 3-D view", type_name(shape.type));
   if (request.mode > RenderMode::nearest_maximum) return fail(Code::invalid, "unknown kind of 3-D view");
   if (request.level >= shape.levels)
     return fail(Code::invalid, "there is no level {}: the scan has {}", request.level, shape.levels);

@@ -17,6 +17,8 @@ using geometry::Cells;
 using geometry::kOne;
 using geometry::Range;
 
+inline constexpr std::array kGreyTypes{VoxelType::uint8, VoxelType::int16, VoxelType::uint16, VoxelType::float32,
+                                       VoxelType::uint32};
 inline constexpr std::uint32_t kMaxPictureSide = 4096;
 inline constexpr std::uint32_t kMaxPhases = 16;
 inline constexpr std::int64_t kLeastStep = kOne / 16;

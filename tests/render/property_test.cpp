@@ -13,9 +13,6 @@ using geometry::EveryTarget;
 
 MT_ON_EVERY_TARGET(RenderProperty);
 
-constexpr std::array kGreys{VoxelType::uint8, VoxelType::int16, VoxelType::uint16, VoxelType::float32,
-                            VoxelType::uint32};
-
 // Waves from 0 to about 250, with some noise, so that there are both empty and solid extents.
 Bytes waves(Dice& dice, VoxelType type, const Dims& dims) {
   std::array<std::vector<double>, 3> along;
@@ -150,7 +147,7 @@ TEST_P(RenderProperty, SmallScansOfEveryTypeMatchTheReference) {
   for (std::uint32_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     Dice dice(geometry::first_seed(GetParam()) + seed);
-    shown += compare(dice, dice.dims(), kGreys[seed % kGreys.size()], seed % 2 == 0, 3, 6);
+    shown += compare(dice, dice.dims(), kGreyTypes[seed % kGreyTypes.size()], seed % 2 == 0, 3, 6);
   }
   EXPECT_GT(shown, 120);
 }
@@ -163,7 +160,7 @@ TEST_P(RenderProperty, CubesOfManyExtentsMatchTheReference) {
     Dice dice(geometry::first_seed(GetParam()) + seed);
     Dims dims{33 + dice.below(8), 33 + dice.below(8), 33 + dice.below(8)};
     dims[seed] = 3000 + dice.below(1600);
-    shown += compare(dice, dims, kGreys[dice.below(kGreys.size())], true, 2, 8);
+    shown += compare(dice, dims, kGreyTypes[dice.below(kGreyTypes.size())], true, 2, 8);
   }
   EXPECT_GT(shown, 12);
 }
