@@ -20,9 +20,9 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import vtkmodules.all as vtk  # type: ignore[import-not-found]
-from PIL import Image  # type: ignore[import-not-found]
-from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy  # type: ignore[import-not-found]
+import vtkmodules.all as vtk
+from PIL import Image
+from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
 
 
 @dataclass

@@ -39,7 +39,7 @@ struct RenderRequest {
   // The rest serves only the shaded mode.
   std::array<std::array<std::int16_t, kKnots>, 4> table{};  // Opacity, red, green and blue.
   std::array<std::array<std::int16_t, 3>, 3> to_eye{};      // Turns a gradient. The last row is the ray's.
-  std::int16_t flat = 1;                                    // A gradient much weaker than this is fully lit.
+  std::int16_t flat = 1;  // A gradient much weaker than this has no direction.
   std::int16_t diffuse = 0;
   std::int16_t specular = 0;
 };

@@ -147,8 +147,9 @@ class Rendering {
         sum += times(sample.gradient[axis], request_.to_eye[row][axis]);
       return sum * sum;
     };
-    const int front = squared(2) + (request_.flat * request_.flat);
-    const float share = static_cast<float>(front) / static_cast<float>(front + squared(0) + squared(1));
+    const int flat = request_.flat * request_.flat;
+    const float share = static_cast<float>(squared(2) + flat) /
+                        static_cast<float>(squared(0) + squared(1) + squared(2) + (2 * flat));
     int facing = static_cast<int>(std::lrint(share * kFull));
     const int lit = kFull - times(times(kFull - facing, kFull - facing), request_.diffuse);
     for (int turn = 0; turn < 3; ++turn) facing = times(facing, facing);

@@ -108,7 +108,8 @@ struct Lights {
 
 struct Lamp {
   explicit Lamp(const Scene& scene)
-      : flat(all(scene.request().flat)),
+      : flat_squared(hn::Set(kI32, scene.request().flat * scene.request().flat)),
+        flat(all(scene.request().flat)),
         diffuse(all(scene.request().diffuse)),
         specular(all(scene.request().specular)),
         too_low(all(scene.visible_tones().begin - 1)),
@@ -135,7 +136,7 @@ struct Lamp {
     return {turned(0), turned(1), turned(2)};
   }
 
-  // The squared cosine of the angle between a gradient and the ray.
+  // The squared cosine of the angle between a gradient and the ray, or a half if the gradient is weak.
   [[nodiscard]] HWY_INLINE I16 facing(const std::array<I16, 3>& gradient) const {
     const auto squares = [](I16 pairs) HWY_ATTR {
       I32 odd = hn::Zero(kI32);
@@ -144,7 +145,7 @@ struct Lamp {
     };
     const auto share = [&](I16 side_pairs, I16 front_pairs) HWY_ATTR {
       const I32 front = squares(front_pairs);
-      const F32 ratio = hn::ConvertTo(kF32, front) / hn::ConvertTo(kF32, front + squares(side_pairs));
+      const F32 ratio = hn::ConvertTo(kF32, front) / hn::ConvertTo(kF32, front + squares(side_pairs) + flat_squared);
       alignas(16) static constexpr Block kLowWords{0, 1, 4, 5, 8, 9, 12, 13};
       return hn::BitCast(kU64, shuffle(hn::BitCast(kU8, to_word(ratio * hn::Set(kF32, kFull))), kLowWords));
     };
@@ -173,6 +174,7 @@ struct Lamp {
   }
 
   std::array<I16, 9> to_eye;
+  I32 flat_squared;
   I16 flat;
   I16 diffuse;
   I16 specular;

@@ -134,7 +134,7 @@ void light(const Lattice& lattice, const Camera& camera, RenderRequest& request)
     for (std::size_t axis = 0; axis < 3; ++axis)
       request.to_eye[row][axis] = std::lrint(rows[row][axis] / finest * ((kMaxTurnSum / 3.0) - 1));
   }
-  request.flat = 12;
+  request.flat = 32;
   request.diffuse = kFull * 4 / 5;
   request.specular = kWhite / 12;
 }

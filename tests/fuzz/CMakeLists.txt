@@ -14,6 +14,9 @@ target_sources(segment_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/store/page_table
 microtome_fuzzer(piece geometry/patch.cpp mt_geometry)
 target_sources(piece_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/geometry/cells.cpp)
 microtome_fuzzer(segmentation formats/precomputed/segmentation.cpp mt_base)
+microtome_fuzzer(render render/layer_code.cpp mt_render mt_reference)
+target_sources(render_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/render/picture.cpp ${PROJECT_SOURCE_DIR}/src/render/scene.cpp)
+target_include_directories(render_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 microtome_fuzzer(wire wire/frames.cpp mt_ops)
 
 # The readers are too many to compile twice, so a sanitized build gives their library the coverage.
