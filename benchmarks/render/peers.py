@@ -36,6 +36,7 @@ class Shot:
     eye: Any
     step: float
     curve: Any
+    nearest: bool
 
 
 def read_scan(path: Path, side: int) -> tuple[Any, Any]:
@@ -93,7 +94,7 @@ class Vtk:
             colour.AddRGBPoint(value, *((1, 1, 1) if maximum else rgb))
         look = vtk.vtkVolumeProperty(ambient=0.2, diffuse=0.8, specular=0.08, specular_power=16)
         look.SetShade(not maximum)
-        look.SetInterpolationTypeToLinear()
+        look.SetInterpolationType(0 if shot.nearest else 1)
         look.SetScalarOpacity(opacity)
         look.SetColor(colour)
         self.volume.SetProperty(look)
@@ -218,7 +219,7 @@ def compare(options: argparse.Namespace, ours: Any, peers: dict[str, Any], prese
 
     report = draw()
     step = np.linalg.norm(np.array(report["step"]) / 2**24 * spacing)
-    shot = Shot(preset, options.side, pixel, (size - 1) / 2 * spacing, eye, float(step), np.array(report["curve"]))
+    shot = Shot(preset, options.side, pixel, (size - 1) / 2 * spacing, eye, float(step), np.array(report["curve"]), report["nearest"])
     for peer in peers.values():
         peer.aim(shot)
         peer.draw()  # The first frame also prepares gradients and bounds.

@@ -30,10 +30,7 @@ const Workbench& cast_extent(const Scene& scene, const Palette& palette, const s
 }
 
 Layer blank_layer(const Scene& scene, const Box& cube) {
-  Layer layer;
-  layer.reshape(scene, scene.shadow_of(scene.region_of(cube)));
-  layer.clear();
-  return layer;
+  return {scene, scene.shadow_of(scene.region_of(cube))};
 }
 
 }  // namespace

@@ -101,10 +101,11 @@ void Layer::reshape(const Scene& scene, const Shadow& shadow) {
   shadow_ = shadow.empty() ? Shadow{} : shadow;
   phases_ = scene.request().phases;
   channels_ = scene.shaded() ? 4 : 1;
-  words_.reserve(lines() * line_words());
+  words_.resize(std::max(words_.size(), (lines() * line_words()) + (3 * kRun)));
+  first_ = &words_[2 * kRun] - (reinterpret_cast<std::uintptr_t>(words_.data()) / sizeof *first_ % kRun);
 }
 
-void Layer::clear() { std::fill_n(words_.data(), lines() * line_words(), 0); }
+void Layer::clear() { std::fill_n(first_, lines() * line_words(), 0); }
 
 bool hides(const Scene& scene, const Layer& front, const Region& region) {
   return scene.shaded() && HWY_DYNAMIC_DISPATCH(all_stopped)(scene, front, region);

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
-#include "geometry/scratch.h"
 #include "render/scene.h"
 
 namespace microtome::render {
@@ -16,6 +16,12 @@ class Layer {
 
   static std::size_t bytes_for(const Scene& scene, const Shadow& shadow);
 
+  Layer() = default;
+  // A blank one.
+  Layer(const Scene& scene, const Shadow& shadow) { reshape(scene, shadow); }
+  Layer(Layer&&) = default;
+  Layer& operator=(Layer&&) = default;
+
   // Takes a new shape, with any content.
   void reshape(const Scene& scene, const Shadow& shadow);
   void clear();
@@ -27,7 +33,7 @@ class Layer {
   [[nodiscard]] std::size_t runs() const { return runs_in(shadow_); }
   [[nodiscard]] std::size_t channel_words() const { return (runs() + 1) * kRun; }
   [[nodiscard]] std::size_t line_words() const { return channel_words() * channels_; }
-  [[nodiscard]] std::int16_t* line(std::size_t index) const { return words_.data() + (index * line_words()); }
+  [[nodiscard]] std::int16_t* line(std::size_t index) const { return first_ + (index * line_words()); }
   // Where the first line of a rectangle within this one starts.
   [[nodiscard]] std::int16_t* corner(const Shadow& part) const {
     return line((part.rows.begin - shadow_.rows.begin) * phases_) + (part.columns.begin - shadow_.columns.begin);
@@ -39,7 +45,8 @@ class Layer {
   Shadow shadow_;
   std::size_t phases_ = 1;
   std::size_t channels_ = 1;
-  geometry::Scratch<std::int16_t> words_;
+  std::vector<std::int16_t> words_;
+  std::int16_t* first_ = nullptr;  // Aligned to a run, with a spare one before it.
 };
 
 // In each of these, `back` or the region's shadow lies within `front`.

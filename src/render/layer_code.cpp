@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "geometry/scratch.h"
 #include "geometry/targets.h"
 #include "geometry/words.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "render/layer_code.cpp"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
 #include "render/light-inl.h"
@@ -124,6 +126,10 @@ void decode(Layer& front, const Shadow& shadow, Precision precision, ByteView co
   ByteReader in(code);
   for (auto stroke = in.get<Stroke>(); stroke.runs > 0; stroke = in.get<Stroke>()) {
     const std::size_t words = stroke.runs * Layer::kRun;
+    std::int16_t* const rays = front.corner(shadow) + (stroke.line * front.line_words()) + (stroke.first * Layer::kRun);
+    for (std::size_t channel = 0; channel < front.channels(); ++channel) {
+      for (std::size_t at = 0; at <= words; at += Layer::kRun) hwy::Prefetch(rays + (channel * front.channel_words()) + at);
+    }
     in.take(geometry::decode_words(in.rest(), 0, words * front.channels(), kPredictor, scratch.data()));
     std::int16_t* const before = above.at(stroke);
     for (std::size_t at = 0; at < words; at += kWordLanes) {
@@ -148,8 +154,7 @@ void decode(Layer& front, const Shadow& shadow, Precision precision, ByteView co
       put_colour(2, green);
       put_colour(3, get(3) + green);
     }
-    put_line_behind(front, front.corner(shadow) + (stroke.line * front.line_words()) + (stroke.first * Layer::kRun),
-                    values, words, words);
+    put_line_behind(front, rays, values, words, words);
   }
 }
 

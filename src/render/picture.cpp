@@ -11,10 +11,8 @@ Shadow shadow_of_cells(const Scene& scene, const Box& cells) { return scene.shad
 
 }  // namespace
 
-Picture::Picture(const Scene& scene) : scene_(scene), cubes_(scene.cubes()), states_(cubes_.size()) {
+Picture::Picture(const Scene& scene) : scene_(scene), cubes_(scene.cubes()), states_(cubes_.size()), layer_(scene, scene.window()) {
   for (std::size_t cube = 0; cube < cubes_.size(); ++cube) states_[cube].owed = scene.cells_of(cubes_[cube]);
-  layer_.reshape(scene, scene.window());
-  layer_.clear();
 }
 
 Result<> Picture::add(std::size_t cube, ByteView piece) {
@@ -56,9 +54,7 @@ void Picture::fold_ready() {
 void Picture::fold(const Box& cube, const State& state) {
   const Shadow shadow = shadow_of_cells(scene_, cube);
   if (!state.layer.empty()) return put_code_behind(layer_, shadow, Precision::rounded, state.layer.view());
-  Layer layer;
-  layer.reshape(scene_, shadow);
-  layer.clear();
+  Layer layer(scene_, shadow);
   for (const Dims& cell : scene_.in_depth_order(cube, scene_.cells_of(cube))) {
     put_code_behind(layer, shadow_of_cells(scene_, {cell, {1, 1, 1}}), Precision::exact,
                     state.by_cell.at(cell).view());

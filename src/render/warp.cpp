@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "geometry/scratch.h"
 #include "geometry/targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -63,26 +64,49 @@ Rays lay_out(const Scene& scene, const Layer& layer) {
           {from_corner(0, shadow.columns.begin * static_cast<std::int64_t>(phases)), from_corner(1, shadow.rows.begin)}};
 }
 
-void blend_rays(const RenderRequest& request, const Rays& rays, std::byte* image) {
-  const hn::Full128<std::uint16_t> d;
-  const hn::Rebind<std::uint8_t, decltype(d)> bytes;
-  const auto mix = [&](auto near, auto far, std::int64_t coordinate) HWY_ATTR {
-    const auto weight = hn::Set(d, (coordinate >> 8) & 255);
-    return hn::ShiftRight<8>(hn::ShiftLeft<8>(near) + ((far - near) * weight) + hn::Set(d, 128));
-  };
-  for (std::int64_t y = 0; y < request.height; ++y) {
-    std::int64_t i = rays.origin[0] + (y * request.v[0]);
-    std::int64_t j = rays.origin[1] + (y * request.v[1]);
-    for (std::uint32_t x = 0; x < request.width; ++x, i += request.u[0], j += request.u[1], image += 4) {
-      const std::uint32_t* const near = rays.pixels + std::clamp<std::int64_t>(i >> 16, 0, rays.width - 2) +
-                                        (std::clamp<std::int64_t>(j >> 16, 0, rays.height - 2) * rays.width);
-      const auto pair = [&](const std::uint32_t* at) HWY_ATTR { return hn::PromoteTo(d, hn::LoadU(bytes, as_u8(at))); };
-      const auto top = pair(near);
-      const auto bottom = pair(near + rays.width);
-      const auto rows = mix(hn::ConcatLowerLower(d, bottom, top), hn::ConcatUpperUpper(d, bottom, top), i);
-      const auto pixel = hn::TruncateTo(bytes, mix(rows, hn::ConcatUpperUpper(d, rows, rows), j));
-      hn::StoreU(hn::LowerHalf(pixel), hn::Half<std::remove_const_t<decltype(bytes)>>(), as_u8(image));
+// Mixes each byte of the pixels. The weights are in bits 8 to 15 of `coordinates`.
+HWY_INLINE U32 mix(U32 near, U32 far, U32 coordinates) {
+  const U16 low = hn::Set(kU16, 255);
+  const U32 weights = hn::ShiftRight<8>(coordinates) & hn::Set(kU32, 255);
+  const U16 weight = hn::BitCast(kU16, weights | hn::ShiftLeft<16>(weights));
+  const auto scaled = [&](U16 a, U16 b) HWY_ATTR { return hn::ShiftLeft<8>(a) + ((b - a) * weight) + hn::Set(kU16, 128); };
+  const U16 a = hn::BitCast(kU16, near);
+  const U16 b = hn::BitCast(kU16, far);
+  return hn::BitCast(kU32, hn::ShiftRight<8>(scaled(a & low, b & low)) |
+                               hn::AndNot(low, scaled(hn::ShiftRight<8>(a), hn::ShiftRight<8>(b))));
+}
+
+// It copies a row's rays side by side, and then mixes them in vectors.
+void blend_rays(const RenderRequest& request, const Rays rays, std::byte* image) {
+  const std::size_t width = request.width;
+  const auto [step_i, step_j] = request.u;
+  std::vector<std::uint32_t> tops(2 * (width + kIntLanes));
+  std::vector<std::uint32_t> bottoms(tops.size());
+  std::vector<std::uint32_t> mixed(width + kIntLanes);
+  for (std::int64_t y = 0; y < request.height; ++y, image += 4 * width) {
+    const std::int64_t first_i = rays.origin[0] + (y * request.v[0]);
+    const std::int64_t first_j = rays.origin[1] + (y * request.v[1]);
+    std::int64_t i = first_i;
+    std::int64_t j = first_j;
+    for (std::size_t x = 0; x < width; ++x, i += step_i, j += step_j) {
+      // A negative place becomes a huge one, and so also lands on the border.
+      const std::uint32_t* const near = rays.pixels + std::min<std::uint64_t>(i >> 16, rays.width - 2) +
+                                        (std::min<std::uint64_t>(j >> 16, rays.height - 2) * rays.width);
+      std::memcpy(&tops[2 * x], near, 8);
+      std::memcpy(&bottoms[2 * x], near + rays.width, 8);
     }
+    for (std::size_t x = 0; x < width; x += kIntLanes) {
+      const auto places = [&](std::uint32_t first, std::uint32_t step) HWY_ATTR {
+        return hn::Set(kU32, first) + (hn::Iota(kU32, x) * hn::Set(kU32, step));
+      };
+      const auto across = [&](const std::vector<std::uint32_t>& pairs) HWY_ATTR {
+        const U32 lower = hn::LoadU(kU32, &pairs[2 * x]);
+        const U32 upper = hn::LoadU(kU32, &pairs[(2 * x) + kIntLanes]);
+        return mix(hn::ConcatEven(kU32, upper, lower), hn::ConcatOdd(kU32, upper, lower), places(first_i, step_i));
+      };
+      hn::StoreU(mix(across(tops), across(bottoms), places(first_j, step_j)), kU32, &mixed[x]);
+    }
+    std::memcpy(image, mixed.data(), 4 * width);
   }
 }
 

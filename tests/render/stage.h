@@ -6,6 +6,7 @@
 
 #include "geometry/bricks.h"
 #include "geometry/extent.h"
+#include "geometry/scratch.h"
 #include "reference/render.h"
 #include "render/caster.h"
 #include "render/picture.h"
