@@ -131,10 +131,14 @@ class Ospray:
         for name, value in re.findall(r"^ +OSP_(\w+)(?: = ([^,]+))?", listed, re.MULTILINE):
             number = sum(int(term, 0) for term in value.split("+")) if value else number + 1
             self.types[name] = number
-        self.library.ospInit(ctypes.byref(ctypes.c_int(2)), (ctypes.c_char_p * 2)(b"", b"--osp:num-threads=1"))
+        self.library.ospInit(
+            ctypes.byref(ctypes.c_int(2)), (ctypes.c_char_p * 2)(b"", b"--osp:num-threads=1")
+        )
         self.kept: list[Any] = []
         self.spacing = spacing
-        self.volume = self.make("Volume", b"structuredRegular", data=self.share(voxels, "SHORT", 3), gridSpacing=spacing)
+        self.volume = self.make(
+            "Volume", b"structuredRegular", data=self.share(voxels, "SHORT", 3), gridSpacing=spacing
+        )
 
     def call(self, name: str, *arguments: Any) -> ctypes.c_void_p:
         function = getattr(self.library, "osp" + name)
@@ -145,7 +149,9 @@ class Ospray:
         self.kept.append(array)
         counts = [*array.shape[:axes][::-1], 1, 1][:3]
         layout = [ctypes.c_int64(number) for count in counts for number in (count, 0)]
-        return "DATA", self.call("NewSharedData", ctypes.c_void_p(array.ctypes.data), self.types[kind], *layout, None, None)
+        return "DATA", self.call(
+            "NewSharedData", ctypes.c_void_p(array.ctypes.data), self.types[kind], *layout, None, None
+        )
 
     def listing(self, handle: ctypes.c_void_p, kind: str) -> tuple[str, Any]:
         return self.share(np.array([handle.value], np.uint64), kind)
@@ -158,7 +164,10 @@ class Ospray:
                 name, value = setting
             else:
                 floats = np.atleast_1d(setting)
-                name, value = f"VEC{floats.size}F" if floats.size > 1 else "FLOAT", (ctypes.c_float * floats.size)(*floats)
+                name, value = (
+                    f"VEC{floats.size}F" if floats.size > 1 else "FLOAT",
+                    (ctypes.c_float * floats.size)(*floats),
+                )
             self.call("SetParam", handle, key.encode(), self.types[name], ctypes.byref(value))
         self.call("Commit", handle)
         return handle
@@ -197,7 +206,9 @@ class Ospray:
                 up=[0, 0, 1],
                 height=shot.pixel * shot.side,
             ),
-            self.make("World", instance=self.listing(instance, "INSTANCE"), light=self.listing(light, "LIGHT")),
+            self.make(
+                "World", instance=self.listing(instance, "INSTANCE"), light=self.listing(light, "LIGHT")
+            ),
         )
 
     def draw(self) -> None:
@@ -208,7 +219,9 @@ class Ospray:
         return np.ctypeslib.as_array(pixels, (self.side, self.side, 4))[::-1].copy()
 
 
-def compare(options: argparse.Namespace, ours: Any, peers: dict[str, Any], preset: str, size: Any, spacing: Any) -> None:
+def compare(
+    options: argparse.Namespace, ours: Any, peers: dict[str, Any], preset: str, size: Any, spacing: Any
+) -> None:
     eye = np.array(options.eye) / np.linalg.norm(options.eye)
     pixel = (size * spacing).max() / options.side / options.zoom
     path = options.out / "ours.rgba"
@@ -219,7 +232,16 @@ def compare(options: argparse.Namespace, ours: Any, peers: dict[str, Any], prese
 
     report = draw()
     step = np.linalg.norm(np.array(report["step"]) / 2**24 * spacing)
-    shot = Shot(preset, options.side, pixel, (size - 1) / 2 * spacing, eye, float(step), np.array(report["curve"]), report["nearest"])
+    shot = Shot(
+        preset,
+        options.side,
+        pixel,
+        (size - 1) / 2 * spacing,
+        eye,
+        float(step),
+        np.array(report["curve"]),
+        report["nearest"],
+    )
     for peer in peers.values():
         peer.aim(shot)
         peer.draw()  # The first frame also prepares gradients and bounds.
@@ -238,12 +260,16 @@ def compare(options: argparse.Namespace, ours: Any, peers: dict[str, Any], prese
         pictures.append(peer.picture())
         ratios = np.round(np.array(times[name]) / times["ours"], 1)
         apart = np.abs(pictures[-1][..., 3].astype(int) - pictures[0][..., 3]).mean()
-        print(f"  {name} {times[name]}, over ours {ratios}; mean opacity apart {apart:.2f} of 255", flush=True)
+        print(
+            f"  {name} {times[name]}, over ours {ratios}; mean opacity apart {apart:.2f} of 255", flush=True
+        )
     Image.fromarray(np.hstack(pictures)[..., :3]).save(options.out / f"{options.scan.stem}-{preset}.png")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     for name in ("bench", "scan", "out"):
         parser.add_argument(name, type=Path)
     parser.add_argument("--enlarge", type=int, default=0, help="to a cube of this side")

@@ -133,13 +133,14 @@ void draw(Scan& scan, const View& view, std::size_t parts, const std::string& pa
   std::vector<std::array<double, 5>> curve;
   for (const auto& [value, opacity, colour] : view.look.curve)
     curve.push_back({value, opacity, colour[0], colour[1], colour[2]});
-  fmt::print(R"({{"node_ms": {:.1f}, "fold_ms": {:.1f}, "warp_ms": {:.1f}, "peaks_ms": {:.1f}, "bounds_us": {:.1f}, )"
-             R"("cubes": {}, "extents": {}, "samples": {}, "bytes": {}, "rays_a_pixel": {:.2f}, "step": {}, )"
-             R"("nearest": {}, "curve": {}}})"
-             "\n",
-             counts.node_ns / 1e6, counts.fold_ns / 1e6, counts.warp_ns / 1e6, counts.peaks_ns / 1e6,
-             scan.bounds_ns / 1e3, counts.cubes, counts.extents, counts.samples, counts.bytes, rays_a_pixel,
-             request.step, scene.nearest(), curve);
+  fmt::print(
+      R"({{"node_ms": {:.1f}, "fold_ms": {:.1f}, "warp_ms": {:.1f}, "peaks_ms": {:.1f}, "bounds_us": {:.1f}, )"
+      R"("cubes": {}, "extents": {}, "samples": {}, "bytes": {}, "rays_a_pixel": {:.2f}, "step": {}, )"
+      R"("nearest": {}, "curve": {}}})"
+      "\n",
+      counts.node_ns / 1e6, counts.fold_ns / 1e6, counts.warp_ns / 1e6, counts.peaks_ns / 1e6,
+      scan.bounds_ns / 1e3, counts.cubes, counts.extents, counts.samples, counts.bytes, rays_a_pixel,
+      request.step, scene.nearest(), curve);
   std::fflush(stdout);
 }
 

@@ -81,7 +81,8 @@ class Rendering {
     const std::int64_t i = at(0) >> 16;
     const std::int64_t j = at(1) >> 16;
     for (std::size_t c = 0; c < 4; ++c) {
-      pixel[c] = mix(mix(ray(i, j)[c], ray(i + 1, j)[c], 0), mix(ray(i, j + 1)[c], ray(i + 1, j + 1)[c], 0), 1);
+      pixel[c] =
+          mix(mix(ray(i, j)[c], ray(i + 1, j)[c], 0), mix(ray(i, j + 1)[c], ray(i + 1, j + 1)[c], 0), 1);
     }
     return pixel;
   }
@@ -179,7 +180,9 @@ class Rendering {
     return points;
   }
 
-  static Point cell_of(const Point& p) { return {p[0] / (31 * kOne), p[1] / (31 * kOne), p[2] / (31 * kOne)}; }
+  static Point cell_of(const Point& p) {
+    return {p[0] / (31 * kOne), p[1] / (31 * kOne), p[2] / (31 * kOne)};
+  }
 
   [[nodiscard]] Point cube_of(const Point& p) const {
     Point cube = cell_of(p);

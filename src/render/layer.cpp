@@ -46,8 +46,8 @@ void seed(const Layer& front, Layer& back) {
 }
 
 // A cleared layer's words past its last column are 0, and so change nothing.
-HWY_INLINE void fold_words(bool shaded, std::int16_t* front, std::size_t front_stride, const std::int16_t* back,
-                           std::size_t back_stride, std::size_t words) {
+HWY_INLINE void fold_words(bool shaded, std::int16_t* front, std::size_t front_stride,
+                           const std::int16_t* back, std::size_t back_stride, std::size_t words) {
   for (std::size_t at = 0; at < words; at += kWordLanes) {
     const I16 opacity = load(front + at);
     if (!shaded) {

@@ -36,7 +36,8 @@ class Layer {
   [[nodiscard]] std::int16_t* line(std::size_t index) const { return first_ + (index * line_words()); }
   // Where the first line of a rectangle within this one starts.
   [[nodiscard]] std::int16_t* corner(const Shadow& part) const {
-    return line((part.rows.begin - shadow_.rows.begin) * phases_) + (part.columns.begin - shadow_.columns.begin);
+    return line((part.rows.begin - shadow_.rows.begin) * phases_) +
+           (part.columns.begin - shadow_.columns.begin);
   }
 
   static std::size_t runs_in(const Shadow& shadow) { return (shadow.columns.size() + kRun - 1) / kRun; }

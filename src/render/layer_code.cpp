@@ -126,9 +126,11 @@ void decode(Layer& front, const Shadow& shadow, Precision precision, ByteView co
   ByteReader in(code);
   for (auto stroke = in.get<Stroke>(); stroke.runs > 0; stroke = in.get<Stroke>()) {
     const std::size_t words = stroke.runs * Layer::kRun;
-    std::int16_t* const rays = front.corner(shadow) + (stroke.line * front.line_words()) + (stroke.first * Layer::kRun);
+    std::int16_t* const rays =
+        front.corner(shadow) + (stroke.line * front.line_words()) + (stroke.first * Layer::kRun);
     for (std::size_t channel = 0; channel < front.channels(); ++channel) {
-      for (std::size_t at = 0; at <= words; at += Layer::kRun) hwy::Prefetch(rays + (channel * front.channel_words()) + at);
+      for (std::size_t at = 0; at <= words; at += Layer::kRun)
+        hwy::Prefetch(rays + (channel * front.channel_words()) + at);
     }
     in.take(geometry::decode_words(in.rest(), 0, words * front.channels(), kPredictor, scratch.data()));
     std::int16_t* const before = above.at(stroke);
@@ -176,7 +178,8 @@ Result<ByteView> take_layer(const Scene& scene, const Shadow& shadow, ByteReader
   const std::size_t lines = shadow.empty() ? 0 : shadow.rows.size() * scene.request().phases;
   std::size_t next = 0;
   for (auto stroke = in.get<Stroke>(); stroke.runs > 0; stroke = in.get<Stroke>()) {
-    if (stroke.line < next || stroke.line >= lines || std::size_t{stroke.first} + stroke.runs > Layer::runs_in(shadow))
+    if (stroke.line < next || stroke.line >= lines ||
+        std::size_t{stroke.first} + stroke.runs > Layer::runs_in(shadow))
       return fail(Code::damaged, "a piece of a 3-D view has rays out of place");
     next = stroke.line + 1;
     in.take(geometry::skip_words(in.rest(), 0, stroke.runs * Layer::kRun * (scene.shaded() ? 4 : 1)));

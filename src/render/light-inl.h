@@ -25,7 +25,9 @@ HWY_INLINE void store(I16 vector, std::int16_t* words) { hn::StoreU(vector, kI16
 HWY_INLINE I16 times(I16 a, I16 b) { return hn::MulFixedPoint15(a, b); }
 HWY_INLINE I16 blend(I16 a, I16 b, I16 weight) { return a + times(b - a, weight); }
 HWY_INLINE I16 clear_of(I16 opacity) { return opacity ^ all(kFull); }
-HWY_INLINE I16 stopped(I16 opacity) { return hn::IfThenElse(opacity > all(kFull - 256), all(kFull), opacity); }
+HWY_INLINE I16 stopped(I16 opacity) {
+  return hn::IfThenElse(opacity > all(kFull - 256), all(kFull), opacity);
+}
 
 // The low word of each lane becomes the nearest whole number, ties to even. It must fit a word.
 HWY_INLINE U32 to_word(F32 value) { return hn::BitCast(kU32, value + hn::Set(kF32, 0x1.8p23F)); }

@@ -91,7 +91,8 @@ HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
     }
   }
 #endif
-  const auto channel = [&](std::size_t c) HWY_ATTR { return found[2 * c] + times(found[(2 * c) + 1], weight); };
+  const auto channel = [&](std::size_t c)
+                           HWY_ATTR { return found[2 * c] + times(found[(2 * c) + 1], weight); };
   return {channel(0), channel(1), channel(2), channel(3)};
 }
 
@@ -121,7 +122,8 @@ struct Lamp {
   // The gradient of the eight voxels from each lane of `near`, as the eye sees it.
   [[nodiscard]] HWY_INLINE std::array<I16, 3> gradient(const std::int16_t* near) const {
     const auto halves = [](const std::int16_t* row) HWY_ATTR {
-      const auto voxel = [&](std::size_t x, std::size_t z) HWY_ATTR { return load(row + x + (z * Tones::kSheet)); };
+      const auto voxel = [&](std::size_t x, std::size_t z)
+                             HWY_ATTR { return load(row + x + (z * Tones::kSheet)); };
       const I16 left = voxel(0, 0) + voxel(0, 1);
       const I16 right = voxel(1, 0) + voxel(1, 1);
       return std::array{hn::ShiftRight<1>(right - left), hn::ShiftRight<1>(left) + hn::ShiftRight<1>(right),
@@ -145,17 +147,20 @@ struct Lamp {
     };
     const auto share = [&](I16 side_pairs, I16 front_pairs) HWY_ATTR {
       const I32 front = squares(front_pairs);
-      const F32 ratio = hn::ConvertTo(kF32, front) / hn::ConvertTo(kF32, front + squares(side_pairs) + flat_squared);
+      const F32 ratio =
+          hn::ConvertTo(kF32, front) / hn::ConvertTo(kF32, front + squares(side_pairs) + flat_squared);
       alignas(16) static constexpr Block kLowWords{0, 1, 4, 5, 8, 9, 12, 13};
       return hn::BitCast(kU64, shuffle(hn::BitCast(kU8, to_word(ratio * hn::Set(kF32, kFull))), kLowWords));
     };
     const auto& [x, y, z] = gradient;
     return hn::BitCast(
-        kI16, hn::InterleaveLower(kU64, share(hn::InterleaveLower(kI16, x, y), hn::InterleaveLower(kI16, z, flat)),
-                                  share(hn::InterleaveUpper(kI16, x, y), hn::InterleaveUpper(kI16, z, flat))));
+        kI16,
+        hn::InterleaveLower(kU64, share(hn::InterleaveLower(kI16, x, y), hn::InterleaveLower(kI16, z, flat)),
+                            share(hn::InterleaveUpper(kI16, x, y), hn::InterleaveUpper(kI16, z, flat))));
   }
 
-  // Finds the lights of the `needed` rows. One loop would be a chain too long for the CPU to overlap its turns.
+  // Finds the lights of the `needed` rows. One loop would be a chain too long for the CPU to overlap its
+  // turns.
   HWY_INLINE void shine_on(const std::int16_t* tones, std::uint32_t needed, Lights& lights) const {
     needed &= ~lights.known;
     lights.known |= needed;
@@ -230,8 +235,7 @@ HWY_INLINE std::size_t raise(const Strip& strip) {
   for (std::size_t row = 0; row < strip.rows; ++row) {
     const std::size_t down = strip.down + (row * strip.row_step);
     const std::size_t y = down >> kFractionBits;
-    const I16 tone =
-        kNearest ? load(strip.tones + (y * Tones::kRow)) : tone_at(blended, down);
+    const I16 tone = kNearest ? load(strip.tones + (y * Tones::kRow)) : tone_at(blended, down);
     std::int16_t* const rays = strip.rays + (row * strip.row_words);
     store(hn::Max(load(rays), hn::IfThenElseZero(counts, tone)), rays);
   }
@@ -245,7 +249,9 @@ std::size_t march_through(const Scene& scene, const Palette& palette, const Tone
   const Range planes = scene.planes_in(region);
   const RenderMode mode = scene.request().mode;
   const std::int64_t row_step = scene.request().row_step;
-  const auto origin = [&](std::size_t index) { return static_cast<std::int32_t>(corner[scene.axes()[index]]); };
+  const auto origin = [&](std::size_t index) {
+    return static_cast<std::int32_t>(corner[scene.axes()[index]]);
+  };
   const auto local = [&](std::size_t index) {
     return Range{region[index].begin - origin(index), region[index].end - origin(index)};
   };
@@ -255,37 +261,38 @@ std::size_t march_through(const Scene& scene, const Palette& palette, const Tone
   std::size_t added = 0;
   std::array<Lights, Tones::kRow / kWordLanes> lights;
   std::size_t lit_sheet = SIZE_MAX;
-    for (std::int64_t k = planes.begin; k < planes.end; ++k) {
-      const auto at = [&](std::size_t index) { return (k * scene.step(index)) + scene.bias() - (origin(index) * kOne); };
-      const std::size_t sheet = at(2) >> kFractionBits;
-      std::uint32_t bright = tones.bright[sheet] | tones.bright[sheet + far];
-      bright = (bright | (bright >> far)) & owned_rows;
-      if (bright == 0) continue;
-      const Range rows = within(shadow.rows, divide_up((std::countr_zero(bright) * kOne) - at(1), row_step),
-                                divide_up((std::bit_width(bright) * kOne) - at(1), row_step));
-      if (rows.empty()) continue;
-      if (std::exchange(lit_sheet, sheet) != sheet) {
-        for (Lights& each : lights) each.known = 0;
-      }
-      for (std::size_t phase = 0; phase < layer.phases(); ++phase) {
+  for (std::int64_t k = planes.begin; k < planes.end; ++k) {
+    const auto at = [&](std::size_t index) {
+      return (k * scene.step(index)) + scene.bias() - (origin(index) * kOne);
+    };
+    const std::size_t sheet = at(2) >> kFractionBits;
+    std::uint32_t bright = tones.bright[sheet] | tones.bright[sheet + far];
+    bright = (bright | (bright >> far)) & owned_rows;
+    if (bright == 0) continue;
+    const Range rows = within(shadow.rows, divide_up((std::countr_zero(bright) * kOne) - at(1), row_step),
+                              divide_up((std::bit_width(bright) * kOne) - at(1), row_step));
+    if (rows.empty()) continue;
+    if (std::exchange(lit_sheet, sheet) != sheet) {
+      for (Lights& each : lights) each.known = 0;
+    }
+    for (std::size_t phase = 0; phase < layer.phases(); ++phase) {
       const std::int64_t across = at(0) + static_cast<std::int64_t>(phase * kOne / layer.phases());
       const std::int64_t shift = across >> kFractionBits;  // From a column of rays to its voxel.
       const Range lanes = within(columns, shadow.columns.begin + shift, shadow.columns.end + shift);
       if (lanes.empty()) continue;
       constexpr auto kLanes = static_cast<std::int32_t>(kWordLanes);
       for (std::int32_t lane = lanes.begin / kLanes * kLanes; lane < lanes.end; lane += kLanes) {
-        const Strip strip{
-            .tones = &tones.words[(sheet * Tones::kSheet) + lane],
-            .across = across,
-            .deep = at(2),
-            .down = static_cast<std::int32_t>(at(1) + (rows.begin * row_step)),
-            .row_step = static_cast<std::int32_t>(row_step),
-            .rows = rows.size(),
-            .rays = layer.line(((rows.begin - shadow.rows.begin) * layer.phases()) + phase) +
-                    (lane - shift - shadow.columns.begin),
-            .row_words = layer.phases() * layer.line_words(),
-            .channel_words = layer.channel_words(),
-            .lanes = within({0, kLanes}, lanes.begin - lane, lanes.end - lane)};
+        const Strip strip{.tones = &tones.words[(sheet * Tones::kSheet) + lane],
+                          .across = across,
+                          .deep = at(2),
+                          .down = static_cast<std::int32_t>(at(1) + (rows.begin * row_step)),
+                          .row_step = static_cast<std::int32_t>(row_step),
+                          .rows = rows.size(),
+                          .rays = layer.line(((rows.begin - shadow.rows.begin) * layer.phases()) + phase) +
+                                  (lane - shift - shadow.columns.begin),
+                          .row_words = layer.phases() * layer.line_words(),
+                          .channel_words = layer.channel_words(),
+                          .lanes = within({0, kLanes}, lanes.begin - lane, lanes.end - lane)};
         if (mode == RenderMode::shaded) {
           added += shade(strip, palette, lamp, lights[lane / kLanes]);
         } else {

@@ -7,11 +7,14 @@
 namespace microtome::render {
 namespace {
 
-Shadow shadow_of_cells(const Scene& scene, const Box& cells) { return scene.shadow_of(scene.region_of(cells)); }
+Shadow shadow_of_cells(const Scene& scene, const Box& cells) {
+  return scene.shadow_of(scene.region_of(cells));
+}
 
 }  // namespace
 
-Picture::Picture(const Scene& scene) : scene_(scene), cubes_(scene.cubes()), states_(cubes_.size()), layer_(scene, scene.window()) {
+Picture::Picture(const Scene& scene)
+    : scene_(scene), cubes_(scene.cubes()), states_(cubes_.size()), layer_(scene, scene.window()) {
   for (std::size_t cube = 0; cube < cubes_.size(); ++cube) states_[cube].owed = scene.cells_of(cubes_[cube]);
 }
 
@@ -35,7 +38,8 @@ Result<> Picture::add(std::size_t cube, ByteView piece) {
   } else if (folded) {
     state.layer = Bytes(codes[0]);
   }
-  for (std::size_t index = 0; index < order.size(); ++index) state.by_cell.try_emplace(order[index], codes[index]);
+  for (std::size_t index = 0; index < order.size(); ++index)
+    state.by_cell.try_emplace(order[index], codes[index]);
   fold_ready();
   return {};
 }

@@ -24,8 +24,8 @@ std::vector<Stop> stops_of(std::string_view name) {
   if (name == "skin") return {{-600, 0.12, 0, kSkin}, {-300, 0.25, 0.85, kSkin}, {200, 0.6, 0.97, kSkin}};
   if (name == "maximum") return {{-200, 0, 0, {}}, {2200, 1, 1, {1, 1, 1}}};
   if (name != "translucent") return {};
-  return {{-600, 0.1, 0, kSkin},        {-350, 0.2, 0.03, kSkin},  {-120, 0.3, 0.004, kSkin},
-          {40, 0.5, 0.008, kFlesh},     {180, 0.7, 0.02, kFlesh}, {400, 0.85, 0.06, kSoftBone},
+  return {{-600, 0.1, 0, kSkin},    {-350, 0.2, 0.03, kSkin}, {-120, 0.3, 0.004, kSkin},
+          {40, 0.5, 0.008, kFlesh}, {180, 0.7, 0.02, kFlesh}, {400, 0.85, 0.06, kSoftBone},
           {1200, 1, 0.25, kBone}};
 }
 
@@ -37,17 +37,20 @@ Result<Look> preset(std::string_view name, const Volume& volume) {
     return fail(Code::invalid, "there is no preset '{}': use bone, skin, translucent or maximum", name);
   const bool is_ct = volume.unit == "HU";
   if (!is_ct && !volume.window)
-    return fail(Code::invalid, "a preset needs Hounsfield units or a display window, and the scan has neither");
+    return fail(Code::invalid,
+                "a preset needs Hounsfield units or a display window, and the scan has neither");
   Look look{.maximum = name == "maximum"};
   for (const Stop& stop : stops) {
-    const double value = is_ct ? stop.hounsfield : volume.window->centre + ((stop.share - 0.5) * volume.window->width);
+    const double value =
+        is_ct ? stop.hounsfield : volume.window->centre + ((stop.share - 0.5) * volume.window->width);
     look.curve.push_back({value, stop.opacity, stop.colour});
   }
   if (is_ct && volume.spacing_mm) return look;
   // Other scans may be of any size. A surface is a voxel deep, and a haze is a share of the whole.
   const Vec3 spacing = geometry::Lattice::of(volume).spacing();
   const auto side = [&](std::size_t axis) { return spacing[axis] * volume.dims[axis]; };
-  look.depth = name == "translucent" ? std::max({side(0), side(1), side(2)}) / 256 : std::ranges::min(spacing);
+  look.depth =
+      name == "translucent" ? std::max({side(0), side(1), side(2)}) / 256 : std::ranges::min(spacing);
   return look;
 }
 

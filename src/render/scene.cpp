@@ -36,9 +36,10 @@ Result<> check_rays(const RenderRequest& request) {
 }
 
 Result<> check_picture(const RenderRequest& request) {
-  if (std::min(request.width, request.height) == 0 || std::max(request.width, request.height) > kMaxPictureSide) {
-    return fail(Code::invalid, "a view of {} x {} pixels is refused: each side must be 1 to {}", request.width,
-                request.height, kMaxPictureSide);
+  if (std::min(request.width, request.height) == 0 ||
+      std::max(request.width, request.height) > kMaxPictureSide) {
+    return fail(Code::invalid, "a view of {} x {} pixels is refused: each side must be 1 to {}",
+                request.width, request.height, kMaxPictureSide);
   }
   const auto beyond = [](const RenderRequest::RayPoint& point, int bits) {
     const std::int64_t limit = std::int64_t{1} << (16 + bits);
@@ -131,7 +132,9 @@ Result<Scene> Scene::make(const geometry::Shape& shape, const RenderRequest& req
   const Scene scene(shape, request);
   // A row of rays takes whole runs of words, so it counts as wider than it is.
   const std::uint64_t rays = (scene.window_.columns.size() + 64) * scene.window_.rows.size() * request.phases;
-  const auto rays_in_reach = [&](std::size_t n) { return scene.nearest() ? (scene.reach()[n] >> 15) + 1 : 1; };
+  const auto rays_in_reach = [&](std::size_t n) {
+    return scene.nearest() ? (scene.reach()[n] >> 15) + 1 : 1;
+  };
   if (rays > kMaxRays || rays * scene.planes_in(scene.clip_).size() > kMaxSamples ||
       rays_in_reach(0) * rays_in_reach(1) * request.width * request.height > 1 << 28) {
     return fail(Code::invalid,
@@ -176,7 +179,9 @@ RenderRequest::RayPoint Scene::reach() const {
 Box Scene::cube_at(const Dims& place) const {
   Box cube;
   for (std::size_t axis = 0; axis < 3; ++axis) {
-    const auto first = [&](std::int64_t at) { return divide_up(at * grid_.counts[axis], cube_counts_[axis]); };
+    const auto first = [&](std::int64_t at) {
+      return divide_up(at * grid_.counts[axis], cube_counts_[axis]);
+    };
     cube.start[axis] = first(place[axis]);
     cube.size[axis] = first(place[axis] + 1) - cube.start[axis];
   }
@@ -223,7 +228,8 @@ Cells Scene::cells_of(const Box& cube) const {
     const std::size_t axis = axes_[index];
     const auto owner = [&](std::int64_t voxel) {
       const std::int64_t stored = std::min<std::int64_t>(voxel, grid_.dims[axis] - 1);
-      return std::min<std::int64_t>(stored / geometry::kExtentStep, grid_.counts[axis] - 1) - cube.start[axis];
+      return std::min<std::int64_t>(stored / geometry::kExtentStep, grid_.counts[axis] - 1) -
+             cube.start[axis];
     };
     const Range cells = within({0, static_cast<std::int32_t>(cube.size[axis])},
                                owner(std::int64_t{clip_[index].begin} << peak_halvings_[axis]),
@@ -287,8 +293,10 @@ Shadow Scene::shadow_of(const Region& region) const {
   if (region[0].empty() || region[1].empty() || planes.empty()) return {};
   // Where rays start, if they are in the region on this axis at one of the planes.
   const auto starts = [&](std::size_t index) {
-    const auto [least, most] = std::ranges::minmax({planes.begin * step(index), (planes.end - 1) * step(index)});
-    return std::pair((region[index].begin * kOne) - most - bias(), (region[index].end * kOne) - least - bias());
+    const auto [least, most] =
+        std::ranges::minmax({planes.begin * step(index), (planes.end - 1) * step(index)});
+    return std::pair((region[index].begin * kOne) - most - bias(),
+                     (region[index].end * kOne) - least - bias());
   };
   const auto [left, right] = starts(0);
   const auto [top, bottom] = starts(1);
@@ -310,7 +318,8 @@ Range Scene::columns_in(const Region& region, const Range& planes, std::int32_t 
   }
   const double slope = static_cast<double>(step(0)) / kOne;
   const auto [least, most] = std::ranges::minmax({first * slope, last * slope});
-  return within(window_.columns, region[0].begin - std::llrint(most) - 2, region[0].end - std::llrint(least) + 1);
+  return within(window_.columns, region[0].begin - std::llrint(most) - 2,
+                region[0].end - std::llrint(least) + 1);
 }
 
 }  // namespace microtome::render

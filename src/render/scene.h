@@ -17,15 +17,15 @@ using geometry::Cells;
 using geometry::kOne;
 using geometry::Range;
 
-inline constexpr std::array kGreyTypes{VoxelType::uint8, VoxelType::int16, VoxelType::uint16, VoxelType::float32,
-                                       VoxelType::uint32};
+inline constexpr std::array kGreyTypes{VoxelType::uint8, VoxelType::int16, VoxelType::uint16,
+                                       VoxelType::float32, VoxelType::uint32};
 inline constexpr std::uint32_t kMaxPictureSide = 4096;
 inline constexpr std::uint32_t kMaxPhases = 16;
 inline constexpr std::int64_t kLeastStep = kOne / 16;
 inline constexpr std::uint64_t kMaxRays = 1U << 24;
 inline constexpr std::uint64_t kMaxSamples = std::uint64_t{1} << 36;
 
-inline constexpr std::int16_t kFull = 32767;     // An opacity of 1.
+inline constexpr std::int16_t kFull = 32767;      // An opacity of 1.
 inline constexpr std::int16_t kWhite = 255 * 64;  // A colour of 1.
 inline constexpr std::int16_t kLeastTone = -7168;
 inline constexpr std::int16_t kMostTone = 9215;
@@ -132,7 +132,8 @@ constexpr std::int64_t divide_up(std::int64_t a, std::int64_t b) { return -divid
 
 inline Range within(const Range& range, std::int64_t begin, std::int64_t end) {
   const auto clamp = [&](std::int64_t at) {
-    return static_cast<std::int32_t>(std::max<std::int64_t>(range.begin, std::min<std::int64_t>(at, range.end)));
+    return static_cast<std::int32_t>(
+        std::max<std::int64_t>(range.begin, std::min<std::int64_t>(at, range.end)));
   };
   return {clamp(begin), clamp(end)};
 }

@@ -111,7 +111,8 @@ void PeakFinder::add(ExtentId extent, const std::byte* voxels) {
   const Box blocks = halved_box(owned, halvings);
   // The extent's own coordinates that lie in a block.
   const auto in_block = [&](std::size_t axis, std::int64_t block) {
-    return within({0, static_cast<std::int32_t>(owned.size[axis])}, (block << halvings[axis]) - owned.start[axis],
+    return within({0, static_cast<std::int32_t>(owned.size[axis])},
+                  (block << halvings[axis]) - owned.start[axis],
                   ((block + 1) << halvings[axis]) - owned.start[axis]);
   };
   const Keys keys(scene_.type(), voxels);
@@ -123,7 +124,8 @@ void PeakFinder::add(ExtentId extent, const std::byte* voxels) {
       for (std::int32_t sheet = sheets.begin; sheet < sheets.end; ++sheet) {
         for (std::int32_t row = rows.begin; row < rows.end; ++row) keys.raise(most, row, sheet, flip_);
       }
-      Key* const out = &keys_[voxels_.size[0] * (y - voxels_.start[1] + (voxels_.size[1] * (z - voxels_.start[2])))];
+      Key* const out =
+          &keys_[voxels_.size[0] * (y - voxels_.start[1] + (voxels_.size[1] * (z - voxels_.start[2])))];
       for (std::uint32_t x = 0; x < owned.size[0]; ++x) {
         Key& key = out[((owned.start[0] + x) >> halvings[0]) - voxels_.start[0]];
         key = std::max(key, most[x]);

@@ -46,7 +46,8 @@ HWY_INLINE BrickWords read_brick(const Bricks& bricks, std::size_t brick) {
   const U16 base = hn::Set(kU16, note & ((note % 2) - 1));
   const BrickWords high = read_line(high_line(bricks, note));
   BrickWords words = read_line(bricks.bytes(brick));
-  for (std::size_t piece = 0; piece < words.size(); ++piece) words[piece] += base + hn::ShiftLeft<8>(high[piece]);
+  for (std::size_t piece = 0; piece < words.size(); ++piece)
+    words[piece] += base + hn::ShiftLeft<8>(high[piece]);
   return words;
 }
 
@@ -57,7 +58,8 @@ HWY_INLINE F32 to_floats(U16 lows, U16 highs) {
     const U32 pairs = hn::BitCast(kU32, words);
     return kOdd ? hn::ShiftRight<16>(pairs) : pairs & hn::Set(kU32, 0xFFFF);
   };
-  const auto number = [&](U16 words) HWY_ATTR { return hn::ConvertTo(kF32, hn::BitCast(kI32, lanes(words))); };
+  const auto number = [&](U16 words)
+                          HWY_ATTR { return hn::ConvertTo(kF32, hn::BitCast(kI32, lanes(words))); };
   if constexpr (kType == VoxelType::float32) {
     return hn::BitCast(kF32, hn::ShiftLeft<16>(lanes(highs)) | lanes(lows));
   } else if constexpr (kType == VoxelType::uint32) {
@@ -111,7 +113,8 @@ void unpack_as(const Scene& scene, const std::byte* extent, Tones& tones) {
         const std::size_t brick = kTurned ? geometry::brick_at(y, x, z) : geometry::brick_at(x, y, z);
         const BrickWords lows = read_brick<kTurned>(Bricks(extent, 0), brick);
         if (fetched < geometry::kBricks) fetch(fetched++);
-        const BrickWords highs = voxel_bytes(kType) == 4 ? read_brick<kTurned>(Bricks(extent, 1), brick) : lows;
+        const BrickWords highs =
+            voxel_bytes(kType) == 4 ? read_brick<kTurned>(Bricks(extent, 1), brick) : lows;
         for (std::size_t piece = 0; piece < lows.size(); ++piece)
           store(to_tones<kType>(lows[piece], highs[piece], low, scale), &bricks[x][piece * kWordLanes]);
       }

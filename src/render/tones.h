@@ -13,7 +13,7 @@ struct alignas(64) Tones {
   // The spare row spreads the sheets over the sets of the CPU's cache.
   static constexpr std::size_t kSheet = kRow * (kRow + 1);
 
-  std::array<std::int16_t, kSheet * (kRow + 1)> words;
+  std::array<std::int16_t, kSheet*(kRow + 1)> words;
   // For each sheet, a bit for each row that has a tone high enough to show.
   std::array<std::uint32_t, kRow + 1> bright;
 };

@@ -33,7 +33,8 @@ Result<> check_look(const Look& look) {
       look.curve.front().value == look.curve.back().value) {
     return fail(Code::invalid, "a curve's values must never fall, and its last must be above its first");
   }
-  if (!std::isnormal(look.depth) || look.depth < 0) return fail(Code::invalid, "a curve's depth must be above 0");
+  if (!std::isnormal(look.depth) || look.depth < 0)
+    return fail(Code::invalid, "a curve's depth must be above 0");
   return {};
 }
 
@@ -80,8 +81,12 @@ double lay_rays(const Lattice& lattice, const Camera& camera, const Vec3& centre
                 RenderRequest& request) {
   const Vec3 ahead = unit(lattice.step_voxels(camera.ahead));
   request.axis = main_axis(ahead);
-  const auto [a, b, c] = axes_for(request.axis);
-  const auto pixels_in = [&](std::size_t axis) { return length(cross(lattice.steps[axis], camera.ahead)) / camera.pixel; };
+  const std::size_t a = axes_for(request.axis)[0];
+  const std::size_t b = axes_for(request.axis)[1];
+  const std::size_t c = request.axis;
+  const auto pixels_in = [&](std::size_t axis) {
+    return length(cross(lattice.steps[axis], camera.ahead)) / camera.pixel;
+  };
   // A nearest maximum loses nothing by one sample in each sheet.
   if (request.mode == RenderMode::nearest_maximum) step = 1 / std::abs(ahead[c]);
   for (std::size_t axis = 0; axis < 3; ++axis) request.step[axis] = fixed(ahead[axis] * step, kFractionBits);
@@ -91,8 +96,9 @@ double lay_rays(const Lattice& lattice, const Camera& camera, const Vec3& centre
 
   const auto ray_at = [&](const Vec3& point) {
     const double planes = point[c] / request.step[c];
-    return RenderRequest::RayPoint{fixed((point[a] - (planes * request.step[a])) * request.phases, 16),
-                                   fixed((point[b] - (planes * request.step[b])) * kOne / request.row_step, 16)};
+    return RenderRequest::RayPoint{
+        fixed((point[a] - (planes * request.step[a])) * request.phases, 16),
+        fixed((point[b] - (planes * request.step[b])) * kOne / request.row_step, 16)};
   };
   const Vec3 u = lattice.step_voxels(camera.right * camera.pixel);
   const Vec3 v = lattice.step_voxels(camera.down * camera.pixel);
@@ -108,14 +114,16 @@ Look::Point point_at(const Look& look, double value) {
   if (after == look.curve.end()) return look.curve.back();
   const Look::Point& before = after[-1];
   const double share = (value - before.value) / (after->value - before.value);
-  return {value, std::lerp(before.opacity, after->opacity, share), before.colour + ((after->colour - before.colour) * share)};
+  return {value, std::lerp(before.opacity, after->opacity, share),
+          before.colour + ((after->colour - before.colour) * share)};
 }
 
 void fill_table(const Look& look, double step_mm, RenderRequest& request) {
   for (std::size_t knot = 0; knot < RenderRequest::kKnots; ++knot) {
     const double share = static_cast<double>(knot) / (RenderRequest::kKnots - 1);
     const Look::Point point =
-        knot == 0 ? look.curve.front() : point_at(look, std::lerp(look.curve.front().value, look.curve.back().value, share));
+        knot == 0 ? look.curve.front()
+                  : point_at(look, std::lerp(look.curve.front().value, look.curve.back().value, share));
     request.table[0][knot] = std::lrint((1 - std::pow(1 - point.opacity, step_mm / look.depth)) * kFull);
     for (std::size_t channel = 0; channel < 3; ++channel)
       request.table[channel + 1][knot] = std::lrint(point.colour[channel] * kWhite);
@@ -145,7 +153,8 @@ Result<RenderRequest> resolve(const ScanInfo& scan, const View& view) {
   const Volume& volume = scan.volume;
   const Look& look = view.look;
   MT_TRY(check_look(look));
-  if (!Lattice::of(volume).usable()) return fail(Code::invalid, "the scan's geometry does not span three dimensions");
+  if (!Lattice::of(volume).usable())
+    return fail(Code::invalid, "the scan's geometry does not span three dimensions");
   const Camera camera = MT_TRY(aim(volume, view));
   if (std::isnan(view.step) || view.step < 0.125 || view.step > 1)
     return fail(Code::invalid, "the step must be from 1/8 to 1 voxel");
@@ -172,7 +181,8 @@ Result<RenderRequest> resolve(const ScanInfo& scan, const View& view) {
   constexpr Vec3 kHalves{0.5, 0.5, 0.5};
   const Vec3 centre = view.centre.value_or((to_vec(volume.dims) * 0.5) - kHalves);
   if (!finite(centre)) return fail(Code::invalid, "the view's centre must be finite");
-  const double step_mm = lay_rays(lattice, camera, divided(centre + kHalves, factors) - kHalves, view.step, request);
+  const double step_mm =
+      lay_rays(lattice, camera, divided(centre + kHalves, factors) - kHalves, view.step, request);
 
   const double span = look.curve.back().value - look.curve.front().value;
   request.low = static_cast<float>((look.curve.front().value - volume.intercept) / volume.slope);

@@ -27,7 +27,8 @@ struct Rays {
 
 // Makes the pixels of a vector of a line's rays.
 HWY_INLINE void colour_rays(const Layer& layer, const std::int16_t* rays, std::uint16_t* out) {
-  const auto byte = [](I16 words) HWY_ATTR { return hn::BitCast(kU16, hn::Min(hn::Max(words, all(0)), all(255))); };
+  const auto byte = [](I16 words)
+                        HWY_ATTR { return hn::BitCast(kU16, hn::Min(hn::Max(words, all(0)), all(255))); };
   const auto pair = [&](I16 low, I16 high) HWY_ATTR { return byte(low) | hn::ShiftLeft<8>(byte(high)); };
   const I16 first = load(rays);
   if (layer.channels() == 1) return hn::StoreInterleaved2(pair(first, first), pair(first, first), kU16, out);
@@ -60,8 +61,11 @@ Rays lay_out(const Scene& scene, const Layer& layer) {
   const auto from_corner = [&](std::size_t n, std::int64_t first) {
     return scene.request().origin[n] - ((first - Rays::kBorder) * 65536);
   };
-  return {width, height, pixels,
-          {from_corner(0, shadow.columns.begin * static_cast<std::int64_t>(phases)), from_corner(1, shadow.rows.begin)}};
+  return {width,
+          height,
+          pixels,
+          {from_corner(0, shadow.columns.begin * static_cast<std::int64_t>(phases)),
+           from_corner(1, shadow.rows.begin)}};
 }
 
 // Mixes each byte of the pixels. The weights are in bits 8 to 15 of `coordinates`.
@@ -69,7 +73,8 @@ HWY_INLINE U32 mix(U32 near, U32 far, U32 coordinates) {
   const U16 low = hn::Set(kU16, 255);
   const U32 weights = hn::ShiftRight<8>(coordinates) & hn::Set(kU32, 255);
   const U16 weight = hn::BitCast(kU16, weights | hn::ShiftLeft<16>(weights));
-  const auto scaled = [&](U16 a, U16 b) HWY_ATTR { return hn::ShiftLeft<8>(a) + ((b - a) * weight) + hn::Set(kU16, 128); };
+  const auto scaled = [&](U16 a, U16 b)
+                          HWY_ATTR { return hn::ShiftLeft<8>(a) + ((b - a) * weight) + hn::Set(kU16, 128); };
   const U16 a = hn::BitCast(kU16, near);
   const U16 b = hn::BitCast(kU16, far);
   return hn::BitCast(kU32, hn::ShiftRight<8>(scaled(a & low, b & low)) |
@@ -102,7 +107,8 @@ void blend_rays(const RenderRequest& request, const Rays rays, std::byte* image)
       const auto across = [&](const std::vector<std::uint32_t>& pairs) HWY_ATTR {
         const U32 lower = hn::LoadU(kU32, &pairs[2 * x]);
         const U32 upper = hn::LoadU(kU32, &pairs[(2 * x) + kIntLanes]);
-        return mix(hn::ConcatEven(kU32, upper, lower), hn::ConcatOdd(kU32, upper, lower), places(first_i, step_i));
+        return mix(hn::ConcatEven(kU32, upper, lower), hn::ConcatOdd(kU32, upper, lower),
+                   places(first_i, step_i));
       };
       hn::StoreU(mix(across(tops), across(bottoms), places(first_j, step_j)), kU32, &mixed[x]);
     }
@@ -117,14 +123,16 @@ void take_brightest(const Scene& scene, const Rays& rays, std::byte* image) {
     for (std::int64_t x = 0; x < request.width; ++x, image += 4) {
       const auto in_reach = [&](std::size_t n, std::int64_t limit) {
         const std::int64_t at = rays.origin[n] + (x * request.u[n]) + (y * request.v[n]);
-        return within({0, static_cast<std::int32_t>(limit)}, (at - reach[n] + 65535) >> 16, ((at + reach[n]) >> 16) + 1);
+        return within({0, static_cast<std::int32_t>(limit)}, (at - reach[n] + 65535) >> 16,
+                      ((at + reach[n]) >> 16) + 1);
       };
       const Range columns = in_reach(0, rays.width);
       const Range rows = in_reach(1, rays.height);
       std::uint32_t most = 0;
       for (std::int32_t j = rows.begin; j < rows.end; ++j) {
 #pragma clang loop vectorize(disable) unroll(disable)
-        for (std::int32_t i = columns.begin; i < columns.end; ++i) most = std::max(most, rays.pixels[(j * rays.width) + i]);
+        for (std::int32_t i = columns.begin; i < columns.end; ++i)
+          most = std::max(most, rays.pixels[(j * rays.width) + i]);
       }
       std::memcpy(image, &most, 4);
     }

@@ -1,5 +1,5 @@
-// Feeds a 3-D view's client any bytes as a piece, and its node any bytes as a request. Random bytes are seldom
-// nearly right, so they are laid over a sound piece or request. The first byte picks which.
+// Feeds a 3-D view's client any bytes as a piece, and its node any bytes as a request. Random bytes are
+// seldom nearly right, so they are laid over a sound piece or request. The first byte picks which.
 #include "render/stage.h"
 #include "render/view.h"
 
@@ -12,7 +12,8 @@ const ScanInfo kScan{.volume = {.dims = {3000, 4, 4}, .type = VoxelType::uint8},
 Stage& stage() {
   static Stage stage = [] {
     Bytes voxels;
-    while (voxels.size() < Box{.size = kScan.volume.dims}.voxels()) voxels.put<std::uint8_t>(voxels.size() * 37);
+    while (voxels.size() < Box{.size = kScan.volume.dims}.voxels())
+      voxels.put<std::uint8_t>(voxels.size() * 37);
     return Stage(geometry::shape_of(kScan), std::move(voxels));
   }();
   return stage;
@@ -41,7 +42,8 @@ void add(const Scene& scene, const Cells& first, ByteView piece) {
   const Cells owed = picture.owed(0);
   if (!picture.add(0, exact)) return MT_CHECK(picture.owed(0) == owed && picture.awaited() == 0);
   // The rest of the cube makes it fold what it took.
-  if (!(owed - first).empty()) MT_CHECK(picture.add(0, stage().piece(scene, picture.cubes()[0], owed - first).view()));
+  if (!(owed - first).empty())
+    MT_CHECK(picture.add(0, stage().piece(scene, picture.cubes()[0], owed - first).view()));
   if (!picture.whole()) return;
   std::vector<std::byte> image(scene.image_bytes());
   picture.finish(image);

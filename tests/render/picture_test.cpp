@@ -16,7 +16,8 @@ using geometry::Dice;
 
 Scene scene_of(const geometry::Shape& shape, const Vec3& from, std::uint32_t level = 0) {
   const ScanInfo scan{.volume = {.dims = shape.dims, .type = shape.type}, .levels = shape.levels};
-  const View view{.look = {.curve = {{0, 0, {1, 0, 0}}, {255, 0.01, {0, 1, 1}}}}, .from = from, .level = level};
+  const View view{
+      .look = {.curve = {{0, 0, {1, 0, 0}}, {255, 0.01, {0, 1, 1}}}}, .from = from, .level = level};
   return Scene::make(shape, resolve(scan, view).value()).value();
 }
 
@@ -24,7 +25,8 @@ Scene scene_of(const geometry::Shape& shape, const Vec3& from, std::uint32_t lev
 TEST(Cubes, AreThoseOfPlacement) {
   Dice dice(1);
   for (int turn = 0; turn < 20; ++turn) {
-    const geometry::Shape shape{{4 + dice.below(1500), 4 + dice.below(900), 4 + dice.below(700)}, VoxelType::uint8, 2};
+    const geometry::Shape shape{
+        {4 + dice.below(1500), 4 + dice.below(900), 4 + dice.below(700)}, VoxelType::uint8, 2};
     const Scene scene = scene_of(shape, {1, 2, 3}, turn % 2);
     const catalog::Cubes placed({.members = {{.node = 0}}, .initial_nodes = {0}}, 1, shape);
     std::set<std::uint32_t> seen;

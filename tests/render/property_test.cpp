@@ -26,7 +26,8 @@ Bytes waves(Dice& dice, VoxelType type, const Dims& dims) {
       for (const double x : along[0]) {
         auto voxel = static_cast<std::uint32_t>(x + y + z) + dice.below(9);
         if (type == VoxelType::float32)
-          voxel = dice.below(5000) == 0 ? geometry::kNan : std::bit_cast<std::uint32_t>(static_cast<float>(voxel));
+          voxel = dice.below(5000) == 0 ? geometry::kNan
+                                        : std::bit_cast<std::uint32_t>(static_cast<float>(voxel));
         out.append(std::as_bytes(std::span(&voxel, 1)).first(voxel_bytes(type)));
       }
     }
@@ -74,11 +75,14 @@ RenderRequest pick_request(Dice& dice, const geometry::Shape& shape, bool wavy) 
     request.clip.size[axis] = least + dice.below(dims[axis] - least + 1);
     request.clip.start[axis] = dice.below(dims[axis] - request.clip.size[axis] + 1);
   }
-  const auto spacing = [&] { return dice.pick({1.0, 1.0, 0.5, dice.between(0.5, 1), dice.between(0.0625, 1)}); };
+  const auto spacing = [&] {
+    return dice.pick({1.0, 1.0, 0.5, dice.between(0.5, 1), dice.between(0.0625, 1)});
+  };
   request.row_step = static_cast<std::int32_t>(spacing() * kOne);
   const double ahead = std::floor(spacing() * kOne);
   for (std::int32_t& step : request.step)
-    step = static_cast<std::int32_t>(ahead * dice.pick({0.0, 1.0, -1.0, dice.between(-1, 1), dice.between(-1, 1)}));
+    step = static_cast<std::int32_t>(ahead *
+                                     dice.pick({0.0, 1.0, -1.0, dice.between(-1, 1), dice.between(-1, 1)}));
   request.step[request.axis] = static_cast<std::int32_t>(dice.pick({ahead, -ahead}));
 
   // The picture's middle is on a ray through the clip box.
@@ -114,7 +118,8 @@ std::vector<std::byte> scattered_image(Dice& dice, Stage& stage, const Scene& sc
   while (!picture.whole()) {
     const std::size_t cube = dice.pick<std::size_t>({picture.awaited(), dice.below(picture.cubes().size())});
     const Box& box = picture.cubes()[cube];
-    const Cells cells = dice.pick({Cells::all(box), some_of(dice, box), some_of(dice, box), picture.owed(cube)});
+    const Cells cells =
+        dice.pick({Cells::all(box), some_of(dice, box), some_of(dice, box), picture.owed(cube)});
     if (cells.empty()) continue;
     const Result<> added = picture.add(cube, stage.piece(scene, box, cells, dice.below(2) == 0).view());
     MT_CHECK(added);
@@ -132,7 +137,8 @@ int compare(Dice& dice, const Dims& dims, VoxelType type, bool wavy, std::uint32
   int shown = 0;
   for (int turn = 0; turn < requests; ++turn) {
     const RenderRequest request = pick_request(dice, shape, wavy);
-    SCOPED_TRACE(fmt::format("{} request {}, mode {}", type_name(type), turn, static_cast<int>(request.mode)));
+    SCOPED_TRACE(
+        fmt::format("{} request {}, mode {}", type_name(type), turn, static_cast<int>(request.mode)));
     const Scene scene = Scene::make(shape, request).value();
     const Bytes expected = reference::render(stage.dense(), request);
     EXPECT_TRUE(std::ranges::equal(stage.image(scene), expected.view()));

@@ -46,7 +46,8 @@ struct Image {
 
 Vec3 direction(Dice& dice) { return {dice.between(-1, 1), dice.between(-1, 1), dice.between(-1, 1)}; }
 
-const Look kSolid{.curve = {{.value = 0, .opacity = 0}, {.value = 100, .opacity = 1}, {.value = 1000, .opacity = 1}}};
+const Look kSolid{
+    .curve = {{.value = 0, .opacity = 0}, {.value = 100, .opacity = 1}, {.value = 1000, .opacity = 1}}};
 
 // The second is a thick stack, and the third is also mirrored and tilted.
 const std::array kLattices{Lattice{}, Lattice{{{{0.8, 0, 0}, {0, 0.8, 0}, {0, 0, 2}}}},
@@ -64,7 +65,12 @@ TEST(View, ABallIsRoundInPlaceAndLitFromTheEyeForAnySpacing) {
       const Vec3 from = turn == 0 ? Vec3{0, -1, 0} : unit(direction(dice));
       const Vec3 right = unit(cross({0, 0, 1}, from));
       const Image image(stage, scan,
-                        {.look = kSolid, .from = from, .width = kSide, .height = kSide, .pixel = kPixel, .level = turn % 2});
+                        {.look = kSolid,
+                         .from = from,
+                         .width = kSide,
+                         .height = kSide,
+                         .pixel = kPixel,
+                         .level = turn % 2});
       const double slack = turn % 2 == 0 ? 1.5 : 3;
       for (std::uint32_t index = 0; index < kSide * kSide; ++index) {
         const std::uint32_t x = index % kSide;
@@ -85,11 +91,17 @@ TEST(View, HazeIsAsOpaqueAsItIsThickWhateverTheStepAndLevel) {
   Dice dice(2);
   for (const Lattice& lattice : kLattices) {
     const ScanInfo scan = scan_of({80, 80, 66}, lattice, 2);
-    Stage stage = stage_of(scan, [](const Vec3& at) { return std::clamp(40 * (20 - length(at)), -100.0, 100.0); });
+    Stage stage =
+        stage_of(scan, [](const Vec3& at) { return std::clamp(40 * (20 - length(at)), -100.0, 100.0); });
     for (std::uint32_t turn = 0; turn < 8; ++turn) {
       const Image image(stage, scan,
-                        {.look = haze, .from = direction(dice), .width = 9, .height = 9, .pixel = 0.1,
-                         .step = dice.between(0.125, 1), .level = turn % 2});
+                        {.look = haze,
+                         .from = direction(dice),
+                         .width = 9,
+                         .height = 9,
+                         .pixel = 0.1,
+                         .step = dice.between(0.125, 1),
+                         .level = turn % 2});
       EXPECT_NEAR(image.at(4, 4, 3), 255 * (1 - std::pow(0.96, 40)), 2);
       EXPECT_NEAR(image.at(4, 4, 0), image.at(4, 4, 3), 1);
     }
@@ -119,7 +131,10 @@ TEST(View, AZoomedOutMaximumKeepsOneBrightVoxel) {
     Stage stage = stage_of(scan, [&](const Vec3&) { return scan.volume.slope * (before-- == 0 ? 250 : 26); });
     for (const std::uint32_t side : {8, 17, 30, 64}) {
       const Image image(stage, scan,
-                        {.look = {.curve = {{0}, {255}}, .maximum = true}, .from = direction(dice), .width = side, .height = side});
+                        {.look = {.curve = {{0}, {255}}, .maximum = true},
+                         .from = direction(dice),
+                         .width = side,
+                         .height = side});
       if (side == 8) EXPECT_EQ(image.request.level, 3U);
       EXPECT_EQ(std::ranges::max(image.bytes), std::byte{250}) << turn << " " << side;
     }
@@ -154,7 +169,8 @@ TEST(View, PresetsFollowHounsfieldUnitsOrElseTheWindow) {
 }
 
 TEST(View, BadViewsAreRefusedWithTheReason) {
-  const auto refused = [](std::string_view words, const View& view, const ScanInfo& scan = scan_of({90, 90, 90})) {
+  const auto refused = [](std::string_view words, const View& view,
+                          const ScanInfo& scan = scan_of({90, 90, 90})) {
     const Result<Scene> scene = [&]() -> Result<Scene> {
       const RenderRequest request = MT_TRY(resolve(scan, view));
       return Scene::make(shape_of(scan), request);
