@@ -82,5 +82,23 @@ TEST_F(Pieces, OfTheWrongLengthAreRefusedAndChangeNothing) {
   EXPECT_EQ(picture.awaited(), 0U);
 }
 
+TEST(Picture, DoesNotWaitForHiddenCubesAndSaysWhichTheyWere) {
+  const geometry::Shape shape{{8, 100, 8}, VoxelType::uint8};
+  Stage stage(shape, Dice(3).smooth_voxels(shape.type, shape.dims));
+  const View view{.look = {.curve = {{0, 1}, {255, 1}}}, .width = 4, .height = 4, .pixel = 1};
+  const Scene scene = Scene::make(shape, resolve({.volume = {.dims = shape.dims}}, view).value()).value();
+  Picture picture(scene);
+  ASSERT_EQ(picture.cubes().size(), 4U);
+  for (const std::size_t cube : {2, 0}) {
+    EXPECT_FALSE(picture.whole());
+    ASSERT_TRUE(picture.add(cube, stage.piece(scene, picture.cubes()[cube], picture.owed(cube)).view()));
+  }
+  EXPECT_TRUE(picture.whole());
+  for (std::size_t cube = 0; cube < 4; ++cube) {
+    EXPECT_TRUE(picture.owed(cube).empty());
+    EXPECT_EQ(picture.was_hidden(cube), cube > 0);
+  }
+}
+
 }  // namespace
 }  // namespace microtome::render
