@@ -7,24 +7,14 @@
 #include <ranges>
 
 #include "catalog/cells.h"
+#include "geometry/cube_side.h"
 
 namespace microtome::catalog {
 namespace {
 
-constexpr std::uint32_t kLongestSide = 12;  // In extents.
-constexpr std::uint64_t kLeastCubes = 48;   // A smaller scan gets smaller cubes, so that it is still spread.
 constexpr std::uint64_t kSliceExtentsPerCell = 500;  // A scan whose slices are small keeps to a few cells.
 
 std::uint32_t pieces(std::uint32_t extents, std::uint32_t side) { return (extents + side - 1) / side; }
-
-std::uint32_t side_for(const Dims& counts) {
-  std::uint32_t side = kLongestSide;
-  const auto cubes = [&] {
-    return std::uint64_t{pieces(counts[0], side)} * pieces(counts[1], side) * pieces(counts[2], side);
-  };
-  while (side > 1 && cubes() < kLeastCubes) --side;
-  return side;
-}
 
 // Many frames would fill the few cells that suit one, so they spread as far as a cube of as many extents.
 std::uint64_t cells_wanted(const geometry::Shape& shape) {
@@ -152,7 +142,7 @@ struct Cubes::Rules {
 Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape)
     : version_(version), stripes_(layout.whole ? 1 : kStripes) {
   const Dims counts = geometry::grid_of(shape, 0).counts;
-  const std::uint32_t side = side_for(counts);
+  const std::uint32_t side = geometry::cube_side(counts);
   std::uint32_t cubes = 0;
   for (std::uint32_t level = 0; level < shape.levels; ++level) {
     Level& added = levels_.emplace_back(geometry::grid_of(shape.at_frame(0), level));
@@ -258,7 +248,7 @@ void Cubes::visit_holders(std::uint32_t cube, const Visit& visit) const {
     block.visit_leaves(block.outcome(cube, stripe), 1.0 / stripes_, visit);
 }
 
-std::uint32_t Cubes::side() const { return side_for(levels_.front().grid.counts); }
+std::uint32_t Cubes::side() const { return geometry::cube_side(levels_.front().grid.counts); }
 
 std::size_t Cubes::whole_copies(std::uint32_t cube) const {
   std::optional<Holders> first;

@@ -3,22 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "geometry/cube_side.h"
+
 namespace microtome::render {
 namespace {
 
 constexpr Range kAnywhere{-(1 << 30), 1 << 30};
-
-Dims count_cubes(const Dims& cells, std::uint32_t side) {
-  return {(cells[0] + side - 1) / side, (cells[1] + side - 1) / side, (cells[2] + side - 1) / side};
-}
-
-// The picture's bytes depend on the cubes, so this rule is part of the definition. It is also placement's.
-std::uint32_t cube_side(const geometry::Shape& shape) {
-  const Dims cells = geometry::grid_of(shape, 0).counts;
-  std::uint32_t side = geometry::kMaxCubeSide;
-  while (side > 1 && Box{.size = count_cubes(cells, side)}.voxels() < 48) --side;
-  return side;
-}
 
 Result<> check_rays(const RenderRequest& request) {
   if (request.axis > 2) return fail(Code::invalid, "the rays' axis must be 0, 1 or 2");
@@ -150,7 +140,7 @@ Scene::Scene(const geometry::Shape& shape, const RenderRequest& request)
       type_(shape.type),
       grid_(geometry::grid_of(shape, shaded() ? request.level : 0)),
       peak_halvings_(shape.halvings(shaded() ? 0 : request.level)),
-      cube_counts_(count_cubes(grid_.counts, cube_side(shape))),
+      division_{.side = geometry::cube_side(geometry::grid_of(shape, 0).counts)},
       axes_(axes_for(request.axis)),
       visible_(visible_in(request)) {
   for (std::size_t index = 0; index < 3; ++index) {
@@ -176,25 +166,8 @@ RenderRequest::RayPoint Scene::reach() const {
   return {along(0), along(1)};
 }
 
-Box Scene::cube_at(const Dims& place) const {
-  Box cube;
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    const auto first = [&](std::int64_t at) {
-      return divide_up(at * grid_.counts[axis], cube_counts_[axis]);
-    };
-    cube.start[axis] = first(place[axis]);
-    cube.size[axis] = first(place[axis] + 1) - cube.start[axis];
-  }
-  return cube;
-}
-
 bool Scene::is_cube(const Box& cube) const {
-  Dims place{};
-  for (std::size_t axis = 0; axis < 3; ++axis) {
-    if (cube.start[axis] >= grid_.counts[axis]) return false;
-    place[axis] = cube.start[axis] * cube_counts_[axis] / grid_.counts[axis];
-  }
-  const Box found = cube_at(place);
+  const Box found = division_.cube_at(grid_, cube.start);
   return found.start == cube.start && found.size == cube.size;
 }
 
@@ -210,11 +183,17 @@ Dims Scene::from_eye(Dims place, const Dims& counts) const {
 std::vector<Box> Scene::cubes() const {
   const auto [a, b, c] = axes_;
   std::vector<Box> cubes;
+  // The length of the cube that holds a cell, which is counted from the eye's side.
+  const auto size_at = [&](std::size_t axis, std::uint32_t cell) {
+    Dims place{};
+    place[axis] = cell;
+    return division_.cube_at(grid_, from_eye(place, grid_.counts)).size[axis];
+  };
   Dims at{};
-  for (at[c] = 0; at[c] < cube_counts_[c]; ++at[c]) {
-    for (at[b] = 0; at[b] < cube_counts_[b]; ++at[b]) {
-      for (at[a] = 0; at[a] < cube_counts_[a]; ++at[a]) {
-        const Box cube = cube_at(from_eye(at, cube_counts_));
+  for (at[c] = 0; at[c] < grid_.counts[c]; at[c] += size_at(c, at[c])) {
+    for (at[b] = 0; at[b] < grid_.counts[b]; at[b] += size_at(b, at[b])) {
+      for (at[a] = 0; at[a] < grid_.counts[a]; at[a] += size_at(a, at[a])) {
+        const Box cube = division_.cube_at(grid_, from_eye(at, grid_.counts));
         if (!shadow_of(region_of(cube)).empty()) cubes.push_back(cube);
       }
     }

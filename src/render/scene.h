@@ -9,6 +9,7 @@
 #include "base/render_request.h"
 #include "base/result.h"
 #include "geometry/cells.h"
+#include "geometry/division.h"
 #include "geometry/plane.h"
 
 namespace microtome::render {
@@ -70,13 +71,14 @@ class Scene {
   [[nodiscard]] std::size_t image_bytes() const { return std::size_t{4} * request_.width * request_.height; }
   // The grid that cubes and cells belong to. A maximum's is always that of level 0.
   [[nodiscard]] const geometry::Grid& grid() const { return grid_; }
+  [[nodiscard]] const geometry::Division& division() const { return division_; }
   // From that grid's voxels to those that are sampled. If any is not 0, cubes are cast from their Peaks.
   [[nodiscard]] const geometry::Halvings& peak_halvings() const { return peak_halvings_; }
   [[nodiscard]] bool needs_peaks() const { return peak_halvings_ != geometry::Halvings{}; }
 
   // Every cube that a ray of the picture may cross. None comes after one that it hides.
   [[nodiscard]] std::vector<Box> cubes() const;
-  // Whether the box is one of the grid's cubes. It may be untrusted. All that follows needs it to be.
+  // Whether a box of the grid is one of its cubes. All that follows needs it to be.
   [[nodiscard]] bool is_cube(const Box& cube) const;
   // The cells that reach into the clip box. A cube is done when its pieces have had all of them.
   [[nodiscard]] Cells cells_of(const Box& cube) const;
@@ -107,14 +109,13 @@ class Scene {
 
  private:
   Scene(const geometry::Shape& shape, const RenderRequest& request);
-  [[nodiscard]] Box cube_at(const Dims& place) const;
   [[nodiscard]] Dims from_eye(Dims place, const Dims& counts) const;
 
   RenderRequest request_;
   VoxelType type_;
   geometry::Grid grid_;
   geometry::Halvings peak_halvings_{};
-  Dims cube_counts_{};
+  geometry::Division division_;
   Axes axes_;
   Region clip_;
   Shadow window_;
