@@ -1,4 +1,5 @@
-// The side of a scan's cubes. Stored layouts and the bytes of 3-D views depend on it, so it must never change.
+// The side of a scan's cubes. Stored layouts and the bytes of 3-D views depend on it, so it must never
+// change.
 #pragma once
 
 #include "geometry/division.h"
