@@ -38,6 +38,8 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Fewer cycles a slice](cycles-a-slice.md)
 - [Pieces: cutting, coding and merging by the cube](pieces.md)
 - [The ring kernel](ring-kernel.md)
+- [Rays on the scan's own grid](rays-on-the-grid.md)
+- [Joining the 3-D view to the data path](joining-the-3d-view.md)
 - [A smaller sheet](a-smaller-sheet.md)
 - [Real scans, and a kernel for aligned planes](real-scans.md)
 - [What the cache evicts](cache-replacement.md)
