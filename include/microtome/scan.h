@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,10 +18,11 @@ using Vec3 = std::array<double, 3>;
 using Dims = std::array<std::uint32_t, 3>;            // x, y, z; x runs fastest.
 using Affine = std::array<std::array<double, 4>, 4>;  // Rows. Voxel index to LPS millimetres.
 
-enum class VoxelType : std::uint8_t { uint8, int16, uint16, float32, rgb8, uint32 };
+// uint64 holds only the ids of labels, which are never scaled, blended or summed.
+enum class VoxelType : std::uint8_t { uint8, int16, uint16, float32, rgb8, uint32, uint64 };
 
 constexpr std::size_t voxel_bytes(VoxelType type) {
-  constexpr std::array<std::size_t, 6> kBytes{1, 2, 2, 4, 3, 4};
+  constexpr std::array<std::size_t, 7> kBytes{1, 2, 2, 4, 3, 4, 8};
   return kBytes.at(static_cast<std::size_t>(type));
 }
 std::string_view type_name(VoxelType type);
@@ -73,6 +75,20 @@ struct ChannelInfo {
   std::optional<DisplayWindow> window{};
 };
 
+// A label's real value. It is wide enough for both negative ones and those of uint64.
+using LabelId = __int128_t;
+
+struct Label {
+  std::string name{};    // Empty if unknown, as is the next.
+  std::string colour{};  // As "#00ff00".
+
+  bool operator==(const Label&) const = default;
+};
+
+struct LabelTable : std::map<LabelId, Label> {
+  using map::map;
+};
+
 inline constexpr std::uint32_t kMaxFrames = 1U << 14;  // Time points times channels.
 inline constexpr std::uint32_t kMaxChannels = 256;
 inline constexpr std::uint32_t kMaxListedTimes = 2048;
@@ -107,6 +123,7 @@ struct Volume {
   std::optional<std::string> time_unit{};  // "s", or "%" of a heartbeat or a breath.
   // Of each channel, if there are several. A source may leave it empty, and ingest adds absent windows.
   std::vector<ChannelInfo> channel_info{};
+  LabelTable label_table{};  // Only with `labels`. At most 64 KiB as JSON.
 
   [[nodiscard]] std::uint32_t frames() const { return time_points * channels; }
   // Frames are numbered with the channel running fastest.
@@ -156,7 +173,8 @@ struct ScanChanges {
   std::optional<std::string> space{};  // With `affine`, which otherwise leads to the scanner. See Volume.
   std::optional<Vec3> spacing_mm{};    // Scales the affine's axes if there is one. Not with `affine`.
   std::optional<bool> labels{};
-  Attributes tags{};  // An empty value removes one.
+  Attributes tags{};                        // An empty value removes one.
+  std::optional<LabelTable> label_table{};  // Takes the place of the whole table.
 };
 
 inline Vec3 level_factors(const ScanInfo& scan, std::uint32_t level) {

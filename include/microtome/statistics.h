@@ -24,7 +24,7 @@ struct RegionStatistics {
   std::uint64_t voxels = 0;
   std::uint64_t not_finite = 0;      // NaNs and infinities, which the figures of values leave out.
   std::optional<double> volume_mm3;  // Absent if the spacing is unknown.
-  std::optional<double> min;         // These four are absent if no value is finite.
+  std::optional<double> min;         // These four are absent if no value is finite, and for uint64.
   std::optional<double> max;
   std::optional<double> mean;
   std::optional<double> deviation;  // The population's standard deviation.
@@ -40,9 +40,10 @@ struct Statistics : RegionStatistics {
   FrameIndex frame;
   std::string labels_name;  // Empty without labels.
   std::uint64_t labels_version = 0;
-  std::optional<std::array<double, 2>> range;       // Of every histogram.
-  std::map<std::int64_t, RegionStatistics> labels;  // By real value, with 0 among them.
-  std::optional<std::string> doubt;                 // Why the labels may not belong to the scan.
+  std::optional<std::array<double, 2>> range;  // Of every histogram.
+  std::map<LabelId, RegionStatistics> labels;  // By real value, with 0 among them.
+  std::optional<std::string> doubt;            // Why the labels may not belong to the scan.
+  LabelTable label_table;                      // That of the labels.
 };
 
 }  // namespace microtome

@@ -2,7 +2,7 @@
 
 from microtome._client import Client, connect
 from microtome._scan import Scan
-from microtome._types import ArrayOptions, ChannelInfo, DraftInfo, FileOptions, Plane, ScanInfo, Slice
+from microtome._types import ArrayOptions, ChannelInfo, DraftInfo, FileOptions, Label, Plane, ScanInfo, Slice
 from microtome.errors import (
     BadIndexError,
     ConflictError,
@@ -33,6 +33,7 @@ __all__ = [
     "FileOptions",
     "InternalError",
     "InvalidError",
+    "Label",
     "NotFoundError",
     "OutOfMemoryError",
     "OverloadedError",

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from microtome._axes import find_axes
 from microtome._layers import Frame, Layers, Span, chunk_edges
 from microtome._scan import Scan
-from microtome._types import DTYPES, ArrayOptions, display_window, refusing, text
+from microtome._types import DTYPES, ArrayOptions, display_window, label_entries, refusing, text
 from microtome._wholeness import ABSENT_CHUNKS, absent_chunks_doubt, check_whole, defined_piece, lacks_chunks
 from microtome.errors import InvalidError
 
@@ -41,11 +41,14 @@ def _voxel_type(array: Any, shape: tuple[int, ...], dtype: np.dtype[Any], labels
             'name any further axes, as in axes="tczyx"'
         )
     name = _WIDENED.get(dtype.name, dtype.name)
-    if name in DTYPES and (labels or name != "uint32" or isinstance(array, Scan)):
+    if name in DTYPES and (isinstance(array, Scan) or name not in ("uint32", "uint64")):
         return name
     if labels and dtype.kind in "iuf":
-        signed = isinstance(array, np.ndarray) and np.asarray(array).min(initial=0) < 0
-        return "int16" if signed else "uint32"
+        if not isinstance(array, np.ndarray) or name == "uint32":  # Only a pass over it could tell more.
+            return "uint64" if name == "uint64" else "uint32"
+        if np.asarray(array).min(initial=0) < 0:
+            return "int16"
+        return "uint64" if dtype.kind != "f" and int(np.asarray(array).max(initial=0)) >> 32 else "uint32"
     raise InvalidError(
         f"{dtype} cannot be stored; pass labels=True if its values are labels, "
         "or else convert it to uint8, int16, uint16 or float32"
@@ -65,7 +68,7 @@ def _exactly(voxels: NDArray[Any], dtype: np.dtype[Any], declared: np.dtype[Any]
         return cast
     cause = f"the value {voxels[changed][0]} cannot be stored as {dtype.name}"
     if voxels.dtype.name == declared.name:
-        raise InvalidError(f"{cause}; number the labels from 0 to 4294967295")
+        raise InvalidError(f"{cause}; number the labels from 0, and above 4294967295 as uint64")
     raise InvalidError(f"the array declares {declared}, but gave {voxels.dtype}, and {cause}")
 
 
@@ -108,6 +111,10 @@ def _stated(options: ArrayOptions) -> dict[str, Any]:
     for key, convert in {"slope": float, "intercept": float, "unit": str, "labels": bool}.items():
         if (value := options.get(key)) is not None:
             stated[key] = convert(value)
+    if (table := options.get("label_table")) is not None:
+        stated = {"labels": True, **stated, "label_table": label_entries(table)}
+    elif stated.get("labels") is False:
+        stated["label_table"] = {}
     if (window := options.get("window")) is not None:
         centre, width = display_window(window)
         stated["window"] = {"centre": centre, "width": width}

@@ -20,10 +20,12 @@ from microtome._types import (
     ArrayOptions,
     DraftInfo,
     FileOptions,
+    Label,
     Metadata,
     ScanInfo,
     Vector,
     flag,
+    label_entries,
     path_bytes,
     refusing,
     text,
@@ -207,18 +209,21 @@ class Client:
         space: str | None = None,
         spacing: Vector | None = None,
         labels: bool | None = None,
+        label_table: Mapping[int, Label] | None = None,
         tags: Mapping[str, object] | None = None,
         version: int | None = None,
     ) -> Scan:
         """Changes what is given, and sends no voxels. All but `tags` make a new version.
 
-        An empty tag is removed. With `version`, it raises ConflictError if another is the current one.
+        An empty tag is removed. `label_table` takes the place of the whole table.
+        With `version`, it raises ConflictError if another is the current one.
         """
         changes = {
             "affine": _numbers("affine", affine, (4, 4)),
             "spacing_mm": _numbers("spacing", spacing, (3,)),
             "space": None if space is None else text(space, "space"),
             "labels": None if labels is None else flag(labels, "labels"),
+            "label_table": None if label_table is None else label_entries(label_table),
             "tags": _attributes("tags", tags),
         }
         native = self._connection.nodes.client
@@ -293,7 +298,8 @@ class Client:
                 "share": _share(share),
                 "tags": _attributes("tags", tags),
                 "stated": [
-                    *(options.get(key) is not None for key in ("slope", "intercept", "labels")),
+                    *(options.get(key) is not None for key in ("slope", "intercept")),
+                    any(options.get(key) is not None for key in ("labels", "label_table")),
                     isinstance(data, Scan),  # Like a file, it may be another patient's.
                 ],
                 "metadata": metadata,
@@ -389,7 +395,7 @@ class Client:
         """Measures real values on the nodes: `voxels`, `volume_mm3`, `min`, `max`, `mean` and `deviation`.
 
         With `labels`, the name of a scan on the same grid, the key `labels` has those of each label by its
-        number. `bins` adds a histogram over `range`. The box and `version` are as in `export`.
+        number, with any `name` and `colour`. `bins` adds a histogram over `range`. The box and `version` are as in `export`.
         It measures one time point of one channel, by default the first.
         A gateway reports no progress, and has its own bound on memory.
         """

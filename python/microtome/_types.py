@@ -24,6 +24,7 @@ DTYPES: dict[str, np.dtype[Any]] = {
     "int16": np.dtype("<i2"),
     "uint16": np.dtype("<u2"),
     "uint32": np.dtype("<u4"),
+    "uint64": np.dtype("<u8"),
     "float32": np.dtype("<f4"),
     "rgb8": np.dtype("u1"),
 }
@@ -77,7 +78,7 @@ class FileOptions(TypedDict, total=False):
     """How to read a file or folder. Each is the option of `microtome ingest` with the same name."""
 
     dims: Sequence[int]
-    type: Literal["uint8", "int16", "uint16", "uint32", "float32", "rgb8"]
+    type: Literal["uint8", "int16", "uint16", "uint32", "uint64", "float32", "rgb8"]
     spacing: Vector
     series: str
     time: int
@@ -91,6 +92,27 @@ class FileOptions(TypedDict, total=False):
     labels: bool
 
 
+class Label(TypedDict, total=False):
+    """What is known of one label."""
+
+    name: str
+    colour: str  # As "#00ff00".
+
+
+def label_entries(table: Mapping[int, Label]) -> dict[str, dict[str, str]]:
+    """The table as JSON has it."""
+    with refusing('label_table must map whole numbers to dictionaries with a "name" and a "colour"'):
+        entries: dict[str, dict[str, Any]] = {
+            str(operator.index(number)): dict(label.items()) for number, label in dict(table).items()
+        }
+    if unknown := {key for label in entries.values() for key in label} - Label.__optional_keys__:
+        raise InvalidError(f'a label has a "name" and a "colour", and no {unknown.pop()!r}')
+    return {
+        number: {key: text(value, f"a label's {key}") for key, value in label.items()}
+        for number, label in entries.items()
+    }
+
+
 class ArrayOptions(TypedDict, total=False):
     """What an array does not say about itself. For a Scan, each overrules what the scan says."""
 
@@ -101,6 +123,7 @@ class ArrayOptions(TypedDict, total=False):
     unit: str  # Of real values, such as "HU".
     window: tuple[float, float]  # centre, width
     labels: bool
+    label_table: Mapping[int, Label]  # By id. It implies `labels`.
     axes: str  # A letter for each axis, as in "tczyx": t is time, c the channel, and s the colours of RGB.
     times: Sequence[float]  # Of each time point, in seconds.
     channel_names: Sequence[str]
@@ -304,6 +327,7 @@ class ScanInfo:
     time_step: float | None = None  # If they are evenly spaced.
     time_unit: str | None = None  # "s", or "%" of a heartbeat or a breath.
     channel_info: tuple[ChannelInfo, ...] = ()  # Empty for one channel.
+    label_table: Mapping[int, Label] = field(default_factory=dict, repr=False, hash=False)  # By id.
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle may be saved, so it leaves out the patient's attributes."""
@@ -334,6 +358,9 @@ class ScanInfo:
             channel_info=tuple(
                 ChannelInfo(each["name"], each["colour"], _window(each["window"]))
                 for each in fields.get("channel_info", ())
+            ),
+            label_table=dict(
+                sorted((int(key), label) for key, label in fields.get("label_table", {}).items())
             ),
             attributes=fields["attributes"],
             origin=fields["origin_mm"] and tuple(fields["origin_mm"]),

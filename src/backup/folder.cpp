@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr int kFormat = 1;
 // Keeps out release 0.7, which takes a record with frames for a damaged one, and with `--verify` empties it.
-constexpr int kFormatWithFrames = 2;
+constexpr int kFormatOfLevel2 = 2;
 constexpr const char* kLabel = "microtome-backup.json";
 constexpr const char* kOrigin = "cluster.json";
 constexpr const char* kRecord = "scan.json";
@@ -61,7 +61,7 @@ Result<> write_checked(const Path& file, Json stored) {
 
 // In place, since a new file would not have the lock.
 Result<> raise_format(const Path& label, const Fd& lock) {
-  const std::string text = dump({{"format", kFormatWithFrames}});
+  const std::string text = dump({{"format", kFormatOfLevel2}});
   if (read_file(label).value_or("") == text) return {};
   const ssize_t size = std::ssize(text);
   if (::pwrite(lock.get(), text.data(), text.size(), 0) != size || ::ftruncate(lock.get(), size) != 0 ||
@@ -101,9 +101,9 @@ Result<Folder> Folder::open(const Path& path, bool writing) {
     return fail(Code::conflict, "{}: another backup or restore is using it", path.string());
   // Each record has its own checksum, so a label that has rotted does not stand in the way.
   const Json stated = parse_json(read_file(label).value_or("")).value_or(Json());
-  if (stated.contains("format") && stated["format"] != kFormat && stated["format"] != kFormatWithFrames) {
+  if (stated.contains("format") && stated["format"] != kFormat && stated["format"] != kFormatOfLevel2) {
     return fail(Code::invalid, "{}: has format {}, and this release knows formats up to {}", label.string(),
-                dump(stated["format"]), kFormatWithFrames);
+                dump(stated["format"]), kFormatOfLevel2);
   }
   return Folder(path, std::move(lock));
 }
@@ -142,7 +142,7 @@ Result<Record> Folder::read(const Path& home) {
 }
 
 Result<> Folder::write(const Record& record) const {
-  if (record.scan && record.scan->volume.frames() > 1) MT_TRY(raise_format(path_ / kLabel, lock_));
+  if (record.scan && needs_level_2(record.scan->volume)) MT_TRY(raise_format(path_ / kLabel, lock_));
   Json stored = record;
   stored["scan"] = record.scan.transform(stored_json);
   std::ranges::transform(record.displaced, stored["displaced"].begin(), stored_json);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/label_table.h"
+
 namespace microtome {
 namespace {
 constexpr std::string_view kFramesMark = " in frames (needs release 0.8)";
@@ -42,13 +44,15 @@ void add_frames(Json& nlohmann_json_j, const Volume& nlohmann_json_t) {
 
 void to_json(Json& nlohmann_json_j, const Volume& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, MT_VOLUME_FIELDS, MT_OPTIONAL_VOLUME_FIELDS)
+  if (!nlohmann_json_t.label_table.empty()) nlohmann_json_j["label_table"] = nlohmann_json_t.label_table;
   if (nlohmann_json_t.frames() != 1) add_frames(nlohmann_json_j, nlohmann_json_t);
 }
 
 void from_json(const Json& nlohmann_json_j, Volume& nlohmann_json_t) {
   NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, MT_VOLUME_FIELDS)
   const Volume nlohmann_json_default_obj;
-  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, MT_OPTIONAL_VOLUME_FIELDS, MT_FRAME_FIELDS)
+  NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM_WITH_DEFAULT, MT_OPTIONAL_VOLUME_FIELDS, MT_FRAME_FIELDS,
+                      label_table)
 }
 
 void to_json(Json& nlohmann_json_j, const ScanInfo& nlohmann_json_t) {

@@ -51,6 +51,11 @@ Result<T> decode(const Json& json) {
   }
 }
 
+// Whether it takes format level 2, because release 0.7 cannot read its voxels.
+inline bool needs_level_2(const Volume& volume) {
+  return volume.frames() > 1 || volume.type == VoxelType::uint64;
+}
+
 // A scan as records and commits spell it. Release 0.7 ignores the counts of frames, and would take the first
 // frame for the whole scan. So a scan with several has a voxel type which that release refuses. Any other
 // is spelt just as that release spells it.

@@ -12,11 +12,11 @@ constexpr std::size_t kMaxNameBytes = 200;
 }  // namespace
 
 Result<VoxelType> parse_type(std::string_view name) {
-  for (std::uint8_t type = 0; type <= std::to_underlying(VoxelType::uint32); ++type) {
+  for (std::uint8_t type = 0; type <= std::to_underlying(VoxelType::uint64); ++type) {
     if (name == type_name(VoxelType{type})) return VoxelType{type};
   }
-  return fail(Code::invalid, "unknown voxel type {}: use uint8, int16, uint16, uint32, float32 or rgb8",
-              dump(name));
+  return fail(Code::invalid,
+              "unknown voxel type {}: use uint8, int16, uint16, uint32, uint64, float32 or rgb8", dump(name));
 }
 
 Vec3 level_factors(const Volume& volume, std::uint32_t level) {

@@ -19,16 +19,19 @@ namespace microtome::catalog {
 // How long each step of an ingest waits for the catalog, or for nodes that it needs.
 inline constexpr Duration kIngestPatience = 60s;
 
-inline std::unexpected<Error> frames_need_upgrade() {
+// These two refuse a volume that `needs_level_2`.
+inline std::unexpected<Error> needs_upgrade(const Volume& volume) {
+  if (volume.type == VoxelType::uint64)
+    return fail(Code::invalid, "labels of 64 bits can be stored only once every node has run release 0.8");
   return fail(Code::invalid,
               "time points and channels can be stored together only once every node has run release 0.8; "
               "until then, choose one with --time and --channel");
 }
 
-inline std::unexpected<Error> frames_need_client(Code code, const ScanInfo& scan) {
-  return fail(code,
-              "version {} of {} has time points or channels, which need a client of release 0.8 or later",
-              scan.version, dump(scan.name));
+inline std::unexpected<Error> needs_client(Code code, const ScanInfo& scan) {
+  return fail(code, "version {} of {} has {}, which need a client of release 0.8 or later", scan.version,
+              dump(scan.name),
+              scan.volume.type == VoxelType::uint64 ? "labels of 64 bits" : "time points or channels");
 }
 
 // An ingest that has begun. It is abandoned unless it is renewed every few seconds.

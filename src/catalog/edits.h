@@ -1,10 +1,12 @@
 // Changes to a scan that send no voxels.
 #pragma once
 
+#include "base/label_table.h"
 #include "catalog/directory.h"
 
 namespace microtome {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanChanges, affine, space, spacing_mm, labels, tags)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanChanges, affine, space, spacing_mm, labels, tags,
+                                                label_table)
 }
 
 namespace microtome::catalog {
@@ -28,8 +30,9 @@ struct EditTicket {
   std::uint64_t edit = 0;
   // The nonces of the name's drafts, so that a late removal spares newer ones.
   std::optional<std::set<std::uint64_t>> drafts{};
+  std::uint32_t format_level = 1;  // The highest that the cluster writes.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EditTicket, version, last_edit, edit, drafts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EditTicket, version, last_edit, edit, drafts, format_level)
 
 struct BeginEdit {
   std::string name;

@@ -166,7 +166,7 @@ Action declare(CLI::App& app) {
   app.add_flag("--dry-run", arguments->dry_run, "Print what would be stored, and store nothing");
   add_numbers(app, "--dims", "X,Y,Z", open.dims, "The size of a raw file or a phantom, in voxels");
   app.add_option("--type", arguments->type,
-                 "A raw file's voxels: uint8, int16, uint16, uint32, float32 or rgb8");
+                 "A raw file's voxels: uint8, int16, uint16, uint32, uint64, float32 or rgb8");
   add_numbers(app, "--spacing", "X,Y,Z", open.spacing_mm,
               "Millimetres between voxels, in place of what the file states");
   app.add_option("--series", open.series,

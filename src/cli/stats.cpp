@@ -14,18 +14,24 @@ struct Arguments {
 };
 
 std::string table_of(const Statistics& all) {
-  constexpr const char* kRow = "\n{:>10} {:>14} {:>13} {:>13} {:>13} {:>13} {:>13}";
+  constexpr const char* kRow = "\n{:>{}} {:>14} {:>13} {:>13} {:>13} {:>13} {:>13}";
   std::string text = fmt::format("{} version {}", all.name, all.version);
   if (!all.labels.empty()) text += fmt::format(", by {} version {}", all.labels_name, all.labels_version);
-  text += fmt::format(kRow, "label", "voxels", "mm3", "min", "max", "mean", "deviation");
+  const std::size_t digits = all.labels.empty() || all.labels.rbegin()->first <= UINT32_MAX ? 10 : 20;
+  text += fmt::format(kRow, "label", digits, "voxels", "mm3", "min", "max", "mean", "deviation");
   const auto add_row = [&](const std::string& label, const RegionStatistics& region) {
     const auto shown = [](std::optional<double> value) {
       return value ? fmt::format("{:.7g}", *value) : "-";
     };
-    text += fmt::format(kRow, label, region.voxels, shown(region.volume_mm3), shown(region.min),
+    text += fmt::format(kRow, label, digits, region.voxels, shown(region.volume_mm3), shown(region.min),
                         shown(region.max), shown(region.mean), shown(region.deviation));
   };
-  for (const auto& [label, region] : all.labels) add_row(std::to_string(label), region);
+  for (const auto& [id, region] : all.labels) {
+    add_row(fmt::format("{}", id), region);
+    if (const auto label = all.label_table.find(id);
+        label != all.label_table.end() && !label->second.name.empty())
+      text += "  " + label->second.name;
+  }
   add_row("all", all);
   if (all.not_finite > 0) text += fmt::format("\n{} values are not finite, and are left out", all.not_finite);
   if (!all.range) return text;

@@ -53,7 +53,10 @@ Result<ScanInfo> Client::rename(const std::string& name, const std::string& new_
 
 Result<ScanInfo> Client::correct(const std::string& name, const ScanChanges& changes,
                                  std::uint64_t expected_version, const CallOptions& call) {
-  MT_TRY(client::check_numbers({.affine = changes.affine, .spacing_mm = changes.spacing_mm}));
+  MT_TRY(client::check_numbers({.affine = changes.affine,
+                                .spacing_mm = changes.spacing_mm,
+                                .labels = true,
+                                .label_table = changes.label_table.value_or(LabelTable())}));
   MT_TRY(with_tags({}, changes.tags));
   return apply(*parts_, name, {.version = expected_version, .changes = changes}, call);
 }

@@ -5,6 +5,7 @@
 #include "base/catching.h"
 #include "base/floating_point.h"
 #include "base/frame_info.h"
+#include "base/label_table.h"
 #include "base/sleep.h"
 #include "base/threads.h"
 #include "catalog/edits.h"
@@ -76,11 +77,14 @@ Volume tidied(Volume volume) {
   return volume;
 }
 
-// Nodes of format level 1 would drop a window's curve without a word.
+// Nodes of format level 1 would drop a window's curve and a table of labels without a word.
 Result<ScanInfo> within_level(Result<ScanInfo> scan, std::uint32_t format_level) {
   if (!scan || format_level >= 2) return scan;
   Volume& volume = scan->volume;
-  if (volume.frames() > 1) return catalog::frames_need_upgrade();
+  if (needs_level_2(volume)) return catalog::needs_upgrade(volume);
+  if (!std::exchange(volume.label_table, {}).empty())
+    volume.doubts.emplace_back(
+        "the labels' names and colours were left out, since some nodes had not run release 0.8");
   if (volume.window && !std::exchange(volume.window->curve, {}).empty())
     volume.doubts.emplace_back("the window's curve was left out, since some nodes had not run release 0.8");
   return scan;
@@ -292,6 +296,7 @@ Result<> client::check_numbers(const Volume& volume) {
   }
   if (volume.spacing_mm && std::ranges::min(*volume.spacing_mm) <= 0)
     return fail(Code::invalid, "the spacing must be above 0");
+  MT_TRY(check_labels_of(volume));
   return check_frame_info(volume);
 }
 

@@ -58,7 +58,7 @@ RegionStatistics Region::describe(const Volume& volume) const {
     out.box.size[axis] = end_[axis] - low_[axis];
     out.centre[axis] = static_cast<double>(doubled_index_sums_[axis]) / (2 * voxels);
   }
-  if (values.finite == 0) return out;
+  if (values.finite == 0 || volume.type == VoxelType::uint64) return out;
 
   constexpr int kUnit = ops::ValueSums::kLeastExponent;
   Exact sum = 0;

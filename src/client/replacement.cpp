@@ -85,6 +85,12 @@ Losses lost_polarity(const Volume& old, const Volume& volume) {
   return lost ? Losses{"inverted display"} : Losses();
 }
 
+// Another file may give the same ids to other things, so only an array inherits their names unasked.
+Losses lost_label_table(const Volume& old, const Volume& volume) {
+  const bool lost = volume.labels && volume.label_table.empty() && !old.label_table.empty();
+  return lost ? Losses{"labels' names and colours"} : Losses();
+}
+
 // Those attributes that neither a DICOM file nor an import gave the scan, and that are not stated again.
 Losses lost_tags(const Attributes& old, const Attributes& given, const Attributes& tags) {
   constexpr std::array<std::string_view, 13> kOfFiles{
@@ -141,7 +147,7 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
   const bool inherits = keep || !options.stated.attributes;
   for (const Losses& more :
        {grid, keep_space(old, volume), keep_labels(old, stated, volume),
-        inherits ? Losses() : lost_polarity(old, volume),
+        inherits ? Losses() : lost_polarity(old, volume), inherits ? Losses() : lost_label_table(old, volume),
         inherits ? Losses() : lost_tags(current.attributes, given.attributes, options.tags)})
     all.insert(all.end(), more.begin(), more.end());
 
@@ -175,6 +181,7 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
     if (!is_dicom(volume)) volume.inverted |= old.inverted;
     if (keep && same_scaling && !volume.window) volume.window = old.window;
   }
+  if (volume.labels && volume.label_table.empty()) volume.label_table = old.label_table;
   Attributes inherited = current.attributes;
   if (given.attributes.contains("patient_key") || options.tags.contains("patient_key")) {
     if (!same_patient) inherited = without_patient(std::move(inherited));

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <unordered_set>
 
+#include "base/label_table.h"
 #include "client/box_reader.h"
 #include "client/labels.h"
 #include "client/pairing.h"
@@ -16,11 +17,11 @@ namespace {
 
 using geometry::Crop;
 using geometry::kExtentStep;
-using Regions = std::unordered_map<std::int64_t, Region>;
+using Regions = std::unordered_map<std::int64_t, Region>;  // By stored value. Those of uint64 wrap round.
 using Blobs = std::unordered_map<ExtentId, Bytes>;
 
 constexpr std::uint64_t kBlockVoxels = std::uint64_t{256} * kExtentStep * kExtentStep * kExtentStep;
-constexpr std::size_t kFetchedTogether = 32;  // Extents, so that a thread holds under 9 MB of blobs.
+constexpr std::size_t kFetchedTogether = 32;  // Extents, so that a thread holds under 18 MB of blobs.
 constexpr std::size_t kLabelBytes = 4096;     // These two include the result and its JSON.
 constexpr std::size_t kBinBytes = 64;
 constexpr std::size_t kTermBytes = 96;  // Floats have a term for each exponent, in each table.
@@ -268,14 +269,13 @@ class Measurement {
       if (all != label_crop.plan())
         return fail(Code::invalid, "the two scans' levels are not on the same grid");
       std::vector<ExtentId> mixed;
-      const auto classify = [&](ExtentId extent, ByteView code) -> Result<> {
-        ops::ValueSums sums;
-        MT_TRY(sums.add_encoded(code, 0));
-        (sums.min == sums.max ? uniform : mixed).push_back(extent - shift);
-        label_of[extent - shift] = std::llround(sums.min);
-        return {};
+      const auto classify = [&](ExtentId extent, std::optional<std::int64_t> only) {
+        (only ? uniform : mixed).push_back(extent - shift);
+        if (only) label_of[extent - shift] = *only;
       };
-      MT_TRY(await<ops::SummaryJob>(label_crop, ops::Binning{}, inputs.labels, std::move(all), classify));
+      MT_TRY(label_crop.type() == VoxelType::uint64
+                 ? classify_by_blobs(inputs.labels, label_crop, all, classify)
+                 : classify_by_sums(inputs.labels, label_crop, std::move(all), classify));
       std::ranges::sort(mixed);
       std::ranges::sort(uniform);
       MT_TRY(sort_voxels(inputs, crop, label_crop, mixed, regions));
@@ -289,6 +289,36 @@ class Measurement {
       return added;
     };
     return await<ops::SummaryJob>(crop, binning_, inputs.scan, std::move(uniform), add);
+  }
+
+  // These two give each extent to `classify`, with its label if it has only one.
+  using Classify = std::function<void(ExtentId, std::optional<std::int64_t>)>;
+
+  Result<> classify_by_sums(const ops::Version& labels, const Crop& crop, std::vector<ExtentId> extents,
+                            const Classify& classify) {
+    const auto on_sums = [&](ExtentId extent, ByteView code) -> Result<> {
+      ops::ValueSums sums;
+      MT_TRY(sums.add_encoded(code, 0));
+      classify(extent, sums.min == sums.max ? std::optional(std::llround(sums.min)) : std::nullopt);
+      return {};
+    };
+    return await<ops::SummaryJob>(crop, ops::Binning{}, labels, std::move(extents), on_sums);
+  }
+
+  // The least and the greatest of a node's sums are doubles, which cannot tell 64-bit ids apart.
+  Result<> classify_by_blobs(const ops::Version& labels, const Crop& crop, std::span<const ExtentId> extents,
+                             const Classify& classify) {
+    Bytes voxels;
+    for (std::size_t done = 0; done < extents.size(); done += kFetchedTogether) {
+      const auto batch = extents.subspan(done, std::min(extents.size() - done, kFetchedTogether));
+      for (const auto& [extent, blob] : MT_TRY(fetch(labels, batch))) {
+        MT_TRY(crop.cut_blob(extent, blob.view(), voxels));
+        const auto ids = ops::values_of<std::int64_t>(voxels.view());
+        const bool alike = std::ranges::count(ids, ids[0]) == std::ssize(ids);
+        classify(extent, alike ? std::optional(ids[0]) : std::nullopt);
+      }
+    }
+    return {};
   }
 
   Result<> sort_voxels(const Inputs& inputs, const Crop& crop, const Crop& label_crop,
@@ -308,9 +338,12 @@ class Measurement {
         MT_TRY(label_crop.cut_blob(extent + shift, label_blobs.at(extent + shift).view(), labels));
         MT_TRY(crop.cut_blob(extent, blobs.at(extent).view(), voxels));
         Result<> sorted;
-        ops::visit_whole_numbers(label_crop.type(), labels.view(), [&](auto ids) {
-          sorted = sorter.add(crop.piece_box(extent), ids, voxels.view());
-        });
+        const auto sort = [&](auto ids) { sorted = sorter.add(crop.piece_box(extent), ids, voxels.view()); };
+        if (label_crop.type() == VoxelType::uint64) {
+          sort(ops::values_of<std::int64_t>(labels.view()));
+        } else {
+          ops::visit_whole_numbers(label_crop.type(), labels.view(), sort);
+        }
         MT_TRY(sorted);
       }
     }
@@ -351,6 +384,11 @@ RegionStatistics describe_all(const Regions& regions, const Volume& volume) {
   return all.describe(volume);
 }
 
+std::optional<LabelId> label_of(const Volume& labels, std::int64_t stored) {
+  if (labels.type == VoxelType::uint64) return static_cast<std::uint64_t>(stored);
+  return label_near((static_cast<double>(stored) * labels.slope) + labels.intercept);
+}
+
 Json region_json(const RegionStatistics& region) {
   Json out{{"voxels", region.voxels},
            {"not_finite", region.not_finite},
@@ -381,6 +419,9 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
   MT_TRY(check_version(scan, options.expected_version));
   if (scan.volume.type == VoxelType::rgb8)
     return fail(Code::invalid, "{} holds colours, which have no statistics", dump(name));
+  if (scan.volume.type == VoxelType::uint64 && options.bins > 0)
+    return fail(Code::invalid, "{} holds ids, which have no histogram: measure it by its own labels",
+                dump(name));
   if (options.level >= scan.levels)
     return fail(Code::invalid, "{} has levels 0 to {}", dump(name), scan.levels - 1);
   const Volume& volume = scan.volume;
@@ -426,9 +467,9 @@ Result<Statistics> measure(const StatisticsHost& host, const std::string& name,
   static_cast<RegionStatistics&>(result) = describe_all(regions, volume);
   if (inputs.labels) {
     const ScanInfo& labels = inputs.labels->record.info;
+    result.label_table = labels.volume.label_table;
     for (const auto& [stored, region] : regions) {
-      const std::optional<std::int64_t> label =
-          label_near((static_cast<double>(stored) * labels.volume.slope) + labels.volume.intercept);
+      const std::optional<LabelId> label = label_of(labels.volume, stored);
       if (!label || !result.labels.emplace(*label, region.describe(volume)).second)
         return fail(Code::invalid, "labels must be whole numbers, but the scaling of {} gives others",
                     dump(labels.name));
@@ -451,7 +492,11 @@ Json statistics_json(const Statistics& statistics) {
   out["labels_version"] = statistics.labels_version;
   if (statistics.doubt) out["doubt"] = *statistics.doubt;
   Json& labels = out["labels"];
-  for (const auto& [id, region] : statistics.labels) labels[std::to_string(id)] = client::region_json(region);
+  for (const auto& [id, region] : statistics.labels)
+    labels[fmt::format("{}", id)] = client::region_json(region);
+  for (const Json table = statistics.label_table; const auto& [id, label] : table.items()) {
+    if (labels.contains(id)) labels[id].update(label);
+  }
   return out;
 }
 

@@ -65,6 +65,7 @@ MT_VECTORISE ValueRange finite_range(VoxelType type, ByteView voxels) {
   if (type == VoxelType::int16) return integer_range<std::int16_t>(voxels);
   if (type == VoxelType::uint16) return integer_range<std::uint16_t>(voxels);
   if (type == VoxelType::uint32) return integer_range<std::uint32_t>(voxels);
+  if (type == VoxelType::uint64) return integer_range<std::uint64_t>(voxels);
   return type == VoxelType::float32 ? float_range(voxels) : integer_range<std::uint8_t>(voxels);
 }
 
@@ -76,6 +77,7 @@ double value_at(VoxelType type, ByteView voxels, std::size_t index) {
   if (type == VoxelType::int16) return load(std::int16_t{});
   if (type == VoxelType::uint16) return load(std::uint16_t{});
   if (type == VoxelType::uint32) return load(std::uint32_t{});
+  if (type == VoxelType::uint64) return load(std::uint64_t{});
   return type == VoxelType::float32 ? load(float{}) : load(std::uint8_t{});
 }
 

@@ -17,6 +17,7 @@ struct Census {
   double high = 0;
   bool whole = true;
   bool fits_float = true;
+  bool of_integers = false;  // The file's type is one, so no large value has been rounded.
 
   template <class T>
   void add(ByteView samples) {
@@ -35,12 +36,15 @@ struct Census {
 
   [[nodiscard]] bool fits_ids() const { return whole && low >= 0 && high <= UINT32_MAX; }
 
+  [[nodiscard]] bool fits_wide_ids() const { return of_integers && low >= 0; }
+
   // Nothing if no type holds every value.
   [[nodiscard]] std::optional<Sample> smallest_type(bool labels) const {
     if (whole && low >= 0 && high <= UINT8_MAX) return Sample::uint8;
     if (whole && low >= INT16_MIN && high <= INT16_MAX) return Sample::int16;
     if (whole && low >= 0 && high <= UINT16_MAX) return Sample::uint16;
     if (labels && fits_ids()) return Sample::uint32;
+    if (labels && fits_wide_ids()) return Sample::uint64;
     return fits_float ? std::optional(Sample::float32) : std::nullopt;
   }
 };
@@ -71,9 +75,16 @@ bool convert(ByteView samples, std::byte* out) {
   constexpr auto kLow = static_cast<double>(std::numeric_limits<To>::lowest());
   constexpr auto kHigh = static_cast<double>(std::numeric_limits<To>::max());
   for (std::size_t i = 0; i < samples.size() / sizeof(From); ++i) {
-    const auto real = static_cast<double>(load<From>(samples.data(), i));
-    if (!(real >= kLow && real <= kHigh) && (std::is_integral_v<To> || std::isfinite(real))) return false;
-    store(out, i, static_cast<To>(real));
+    const From value = load<From>(samples.data(), i);
+    if constexpr (std::is_integral_v<From> && std::is_integral_v<To>) {
+      if (!std::in_range<To>(value)) return false;
+      store(out, i,
+            static_cast<To>(value));  // NOLINT(bugprone-signed-char-misuse): an int8 is a number here.
+    } else {
+      const auto real = static_cast<double>(value);
+      if (!(real >= kLow && real <= kHigh) && (std::is_integral_v<To> || std::isfinite(real))) return false;
+      store(out, i, static_cast<To>(real));
+    }
   }
   return true;
 }
@@ -120,7 +131,7 @@ Result<Reader> narrow(const Opening& opening, Reader wide) {
                   "budget; raise --memory-mb",
                   sample_name(wide.sample), bytes / kMiB, budget / kMiB);
   }
-  Census census;
+  Census census{.of_integers = visit(wide.sample, []<class T>(T) { return std::is_integral_v<T>; })};
   for (std::uint32_t frame = 0; frame < wide.volume.frames() && (census.fits_float || census.fits_ids());
        ++frame) {
     if (wide.select) wide.select(wide.volume.frame_at(frame));
@@ -142,9 +153,10 @@ Result<Reader> narrow(const Opening& opening, Reader wide) {
     if (!wide.computed && exact != wide.sample)
       reader.volume.source += fmt::format(", {} values stored exactly", name);
   } else if (labels) {
-    return refuse(opening.path,
-                  "has {} labels that cannot be stored: renumber them as whole numbers from 0 to {}", name,
-                  UINT32_MAX);
+    return refuse(
+        opening.path,
+        "has {} labels that cannot be stored: renumber them as whole numbers from 0, in a type of integers",
+        name);
   } else if (opening.options.round || wide.computed) {
     reader.volume.doubts.push_back(fmt::format("{} values were rounded to float32", name));
   } else {
@@ -152,9 +164,10 @@ Result<Reader> narrow(const Opening& opening, Reader wide) {
                   "has {} values that float32 does not hold exactly. {}If they are measurements, "
                   "pass --round to store the nearest float32",
                   name,
-                  census.fits_ids() ? "If they are ids, pass --labels to keep them as uint32. "
-                  : census.whole    ? "If they are ids, renumber them to fit uint32. "
-                                    : "");
+                  census.fits_ids()        ? "If they are ids, pass --labels to keep them as uint32. "
+                  : census.fits_wide_ids() ? "If they are ids, pass --labels to keep them as uint64. "
+                  : census.whole           ? "If they are ids, renumber them to fit uint32. "
+                                           : "");
   }
   const std::size_t each_bytes =
       wide.access == Access::any_box ? std::min(kBoxBatchBytes, batch_bytes) : batch_bytes;

@@ -175,7 +175,7 @@ struct Exported {
 
 // It must lie within the `room` before the voxels.
 std::optional<Exported> read_own_extension(ByteStream& stream, double room) {
-  constexpr std::uint32_t kMostBytes = 1 << 16;
+  constexpr std::uint32_t kMostBytes = 1 << 18;
   std::array<std::uint32_t, 3> head{};  // Whether there are extensions, and the first one's size and code.
   if (!(room >= sizeof head) || !stream.read(std::as_writable_bytes(std::span(head)))) return std::nullopt;
   const auto [extended, size, code] = head;

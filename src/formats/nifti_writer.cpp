@@ -99,9 +99,9 @@ bool fits_header(const Volume& volume) {
                               window.centre - window.width / 2,
                               window.centre + window.width / 2};
   for (const auto& row : Lattice::of(volume).affine()) numbers.insert(numbers.end(), row.begin(), row.end());
-  // Readers narrow uint32, and scale no colours.
+  // Readers narrow uint32 and uint64, and scale no colours.
   return volume.frames() == 1 && window.curve.empty() && !volume.inverted && !volume.unit &&
-         volume.type != VoxelType::uint32 &&
+         volume.label_table.empty() && !is_wide(sample_of(volume.type)) &&
          (volume.type != VoxelType::rgb8 || (volume.slope == 1 && volume.intercept == 0)) &&
          std::ranges::all_of(numbers, [](double number) { return static_cast<Real>(number) == number; });
 }
@@ -128,8 +128,8 @@ template <class Header>
 Bytes make_header(const Volume& volume, const Lattice& lattice, std::optional<std::uint32_t> voxels_crc32,
                   std::string_view magic) {
   using Real = decltype(Header::scl_slope);
-  constexpr std::array<std::int16_t, 6> kCodes{DT_UINT8,   DT_INT16, DT_UINT16,
-                                               DT_FLOAT32, DT_RGB24, DT_UINT32};
+  constexpr std::array<std::int16_t, 7> kCodes{DT_UINT8, DT_INT16,  DT_UINT16, DT_FLOAT32,
+                                               DT_RGB24, DT_UINT32, DT_UINT64};
   Header header{};
   header.sizeof_hdr = sizeof header;
   const Bytes extensions = make_extensions<Real>(volume, voxels_crc32);

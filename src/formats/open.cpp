@@ -320,6 +320,18 @@ std::string describe_channels(const Volume& volume) {
   return text;
 }
 
+std::string describe_labels(const LabelTable& table) {
+  constexpr std::size_t kMostListed = 20;
+  std::string text;
+  for (std::size_t listed = 0; const auto& [id, label] : table) {
+    if (listed++ == kMostListed)
+      return text + fmt::format("label        and {} more, which --json lists\n", table.size() - kMostListed);
+    text += trim(fmt::format("label        {} {:7} {}", id, label.colour, label.name));
+    text += '\n';
+  }
+  return text;
+}
+
 template <class Enum>
 Result<Enum> parse_named(std::string_view option, std::span<const std::string_view> names,
                          std::string_view name) {
@@ -394,6 +406,7 @@ std::string describe(const Volume& volume) {
     line("real value", fmt::format("stored x {:.7g} {} {:.7g}", volume.slope,
                                    volume.intercept < 0 ? '-' : '+', std::abs(volume.intercept)));
   }
+  text += describe_labels(volume.label_table);
   if (!volume.source.empty()) line("source", volume.source);
   for (const std::string& doubt : volume.doubts) line("doubt", doubt);
   return text;

@@ -1,5 +1,6 @@
 #include "formats/reader.h"
 
+#include "base/label_table.h"
 #include "base/parallel.h"
 #include "base/printable.h"
 #include "formats/frames.h"
@@ -98,6 +99,7 @@ void restore_values(const Volume& exported, Reader& reader) {
   volume.intercept = exported.intercept;
   volume.inverted = exported.inverted;
   reader.keeps_type = true;
+  keep_label_table(volume, exported.label_table);
   if (!exported.unit) return;
   if (exported.unit->size() <= kLongestUnit && printable(*exported.unit) == *exported.unit) {
     volume.unit = exported.unit;

@@ -42,7 +42,7 @@ std::string_view sample_name(Sample sample) { return kTraits.at(std::to_underlyi
 std::size_t sample_bytes(Sample sample) { return kTraits.at(std::to_underlying(sample)).bytes; }
 
 std::string_view numpy_type(VoxelType type) {
-  constexpr std::array<std::string_view, 6> kCodes{"|u1", "<i2", "<u2", "<f4", "|u1", "<u4"};
+  constexpr std::array<std::string_view, 7> kCodes{"|u1", "<i2", "<u2", "<f4", "|u1", "<u4", "<u8"};
   return kCodes.at(std::to_underlying(type));
 }
 

@@ -11,7 +11,7 @@
 namespace microtome::formats {
 
 // The first five are the voxel types, in their order. The rest are "wide", and are narrowed at ingest,
-// though labels may end as uint32.
+// though labels may end as uint32 or uint64.
 enum class Sample : std::uint8_t {
   uint8,
   int16,
@@ -27,9 +27,11 @@ enum class Sample : std::uint8_t {
 };
 
 constexpr Sample sample_of(VoxelType type) {
+  if (type == VoxelType::uint64) return Sample::uint64;
   return type == VoxelType::uint32 ? Sample::uint32 : static_cast<Sample>(type);
 }
 constexpr VoxelType type_of(Sample sample) {
+  if (sample == Sample::uint64) return VoxelType::uint64;
   return sample == Sample::uint32 ? VoxelType::uint32 : static_cast<VoxelType>(sample);
 }
 constexpr bool is_wide(Sample sample) { return sample > Sample::rgb8; }

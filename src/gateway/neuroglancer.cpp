@@ -102,6 +102,9 @@ Json layer_of(const ScanInfo& scan, const std::string& url) {
         "toNormalized(getDataValue(2)))); }";
   } else if (real.labels) {
     layer["type"] = "segmentation";
+    for (const auto& [id, label] : real.label_table) {
+      if (id > 0 && !label.colour.empty()) layer["segmentColors"][fmt::format("{}", id)] = label.colour;
+    }
   } else if (real.window) {
     const Json range = range_of(real, *real.window);
     layer["shaderControls"]["normalized"]["range"] = range;

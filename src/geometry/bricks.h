@@ -25,7 +25,7 @@ inline constexpr std::size_t kBricks = kExtentVoxels / kLineBytes;
 inline constexpr std::size_t kNoteLines = kBricks * sizeof(std::uint16_t) / kLineBytes;
 inline constexpr std::size_t kChannelLines = kBricks + kNoteLines + 2;
 inline constexpr std::size_t kChannelBytes = kChannelLines * kLineBytes;
-inline constexpr std::size_t kMaxPackedLines = 2 * (kChannelLines + kBricks);
+inline constexpr std::size_t kMaxPackedLines = kMostChannels * (kChannelLines + kBricks);
 
 // Coordinates are in bricks. Sheet::unpack needs x to fall fastest. A 4 KiB page is compact.
 constexpr std::size_t brick_at(std::size_t x, std::size_t y, std::size_t z) {

@@ -45,6 +45,11 @@ HWY_INLINE void interleave(Lanes<kCount> lanes, std::size_t count, std::byte* pa
       std::memcpy(out, pairs.data(), sizeof pairs);
     }
     if constexpr (kCount == 3) hn::StoreInterleaved3(lane(0), lane(1), lane(2), kPacked<T>, out);
+    if constexpr (kCount == 4) {
+      HWY_ALIGN std::array<T, 4 * kWordLanes> fours;
+      hn::StoreInterleaved4(lane(0), lane(1), lane(2), lane(3), kPacked<T>, fours.data());
+      std::memcpy(out, fours.data(), sizeof fours);
+    }
   }
   for (i *= kCount; i < count * kCount; ++i)
     std::memcpy(packed + (i * sizeof(T)), &lanes[i % kCount][i / kCount], sizeof(T));
@@ -59,6 +64,8 @@ HWY_INLINE void deinterleave(const std::byte* packed, std::size_t count, Lanes<k
     if constexpr (kCount == 1) values[0] = hn::LoadU(kPacked<T>, in);
     if constexpr (kCount == 2) hn::LoadInterleaved2(kPacked<T>, in, values[0], values[1]);
     if constexpr (kCount == 3) hn::LoadInterleaved3(kPacked<T>, in, values[0], values[1], values[2]);
+    if constexpr (kCount == 4)
+      hn::LoadInterleaved4(kPacked<T>, in, values[0], values[1], values[2], values[3]);
     for (std::size_t lane = 0; lane < kCount; ++lane) {
       if constexpr (sizeof(T) == 1)
         hn::StoreU(hn::PromoteTo(kU16, values[lane]), kU16, lanes[lane] + i);
@@ -77,7 +84,7 @@ HWY_INLINE void deinterleave(const std::byte* packed, std::size_t count, Lanes<k
 template <class T, std::size_t kCount, class Byte, class Visit>
 HWY_INLINE void for_each_row(const Channels& channels, std::size_t first_word, Stack stack, Byte* voxels,
                              const Visit& visit) {
-  const Lanes<3> starts{channels[0], channels[1], channels[2]};
+  const Lanes<kMostChannels> starts{channels[0], channels[1], channels[2], channels[3]};
   for (std::size_t z = 0; z < stack.size[2]; ++z) {
     // Rows are too short and far apart for the CPU to see what comes next.
     const std::size_t ahead = z + 2 < stack.size[2] ? 2 * stack.sheet_bytes : 0;
@@ -98,6 +105,7 @@ HWY_INLINE void for_each_row_of(VoxelType type, const Args&... args) {
   if (type == VoxelType::uint8) return for_each_row<std::uint8_t, 1>(args...);
   if (type == VoxelType::rgb8) return for_each_row<std::uint8_t, 3>(args...);
   if (voxel_bytes(type) == 4) return for_each_row<std::uint16_t, 2>(args...);
+  if (type == VoxelType::uint64) return for_each_row<std::uint16_t, 4>(args...);
   for_each_row<std::uint16_t, 1>(args...);
 }
 

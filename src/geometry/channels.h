@@ -1,5 +1,5 @@
-// Every voxel type is handled as one to three channels of 16-bit words: uint8 and each colour of rgb8 are
-// widened, and a 32-bit voxel is its low half and its high half.
+// Every voxel type is handled as one to four channels of 16-bit words: uint8 and each colour of rgb8 are
+// widened, and a wider voxel is its words, the lowest first.
 #pragma once
 
 #include <array>
@@ -13,6 +13,8 @@ namespace microtome::geometry {
 
 inline constexpr std::size_t kExtentVoxels = std::size_t{kExtentSide} * kExtentSide * kExtentSide;
 
+inline constexpr std::size_t kMostChannels = 4;
+
 // Whether only the low byte of each word counts.
 constexpr bool is_narrow(VoxelType type) { return type == VoxelType::uint8 || type == VoxelType::rgb8; }
 constexpr std::size_t channel_bytes(VoxelType type) { return is_narrow(type) ? 1 : 2; }
@@ -24,7 +26,7 @@ struct Channels {
   }
   std::uint16_t* operator[](std::size_t channel) const { return words[channel].data(); }
 
-  std::array<Scratch<std::uint16_t>, 3> words;
+  std::array<Scratch<std::uint16_t>, kMostChannels> words;
 };
 
 // A box of packed voxels within a larger one. In the channels, its rows are 32 words apart and its sheets

@@ -46,8 +46,7 @@ Result<Cut> decode_cut(ByteView code) {
          {&shape.time_points, &shape.channels, &request.frame.time, &request.frame.channel})
       *field = in.get<std::uint32_t>();
   }
-  if (!in.ok() || shape.type > VoxelType::uint32 || request.interp > Interp::automatic ||
-      request.slab > SlabMode::mean)
+  if (!in.ok() || request.interp > Interp::automatic || request.slab > SlabMode::mean)
     return fail(Code::invalid, "the slice's parameters are malformed");
   MT_TRY(check_all_read(in));
   return Cut::make(shape, request);

@@ -192,7 +192,7 @@ void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t
 
 std::optional<std::size_t> blob_length(ByteView bytes) {
   const auto header = ByteReader(bytes).get<BlobHeader>();
-  if (header.format != kBlobFormat || header.type > VoxelType::uint32) return std::nullopt;
+  if (header.format != kBlobFormat || header.type > VoxelType::uint64) return std::nullopt;
   const Channels& flat = flat_extent(header.type);
   const auto room = [&](std::size_t channel) { return flat[channel]; };
   ByteReader reader(bytes);

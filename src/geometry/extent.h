@@ -11,7 +11,7 @@
 namespace microtome::geometry {
 
 // No blob is longer.
-inline constexpr std::size_t kMaxBlobBytes = extent_bytes(VoxelType::float32) + 8192;
+inline constexpr std::size_t kMaxBlobBytes = extent_bytes(VoxelType::uint64) + 16384;
 
 // Appends the blob of the extent that holds `extent_box`. `voxels` is the dense `voxels_box`, which contains
 // it.

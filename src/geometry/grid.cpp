@@ -55,7 +55,7 @@ Result<> check_shape(const Shape& shape) {
     return fail(Code::invalid, "a scan of {} x {} x {} voxels is refused: each side must be 1 to {}", x, y, z,
                 kMaxSide);
   }
-  if (shape.type > VoxelType::uint32) return fail(Code::invalid, "unknown voxel type");
+  if (shape.type > VoxelType::uint64) return fail(Code::invalid, "unknown voxel type");
   if (shape.levels == 0 || shape.levels > kMaxLevels) {
     return fail(Code::invalid, "a scan must have 1 to {} levels", kMaxLevels);
   }

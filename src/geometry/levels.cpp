@@ -102,12 +102,13 @@ void label_row(const Rows& rows, std::size_t width, const Dims& first, std::byte
 }
 
 // In the order of VoxelType.
-constexpr std::array<HalveRow, 6> kLabelRows{label_row<std::uint8_t>,
+constexpr std::array<HalveRow, 7> kLabelRows{label_row<std::uint8_t>,
                                              label_row<std::uint16_t>,
                                              label_row<std::uint16_t>,
                                              label_row<std::uint32_t>,
                                              label_row<std::array<std::uint8_t, 3>>,
-                                             label_row<std::uint32_t>};
+                                             label_row<std::uint32_t>,
+                                             label_row<std::uint64_t>};
 
 // Copies each voxel of the rows twice into `room`, so that halving them leaves x as it was.
 Rows doubled(const Rows& rows, std::size_t width, std::size_t bytes, std::span<std::byte> room) {

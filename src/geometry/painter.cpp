@@ -37,7 +37,7 @@ class TilePainter final : public Painter {
     const std::size_t pitch = ((patch.columns.size() + 31) / 32 | 1) * 32;
     const std::size_t words = pitch * (patch.rows.size() + 1);
     words_.reserve(plane_->type, words);
-    picture_ = {{words_[0], words_[1], words_[2]},
+    picture_ = {{words_[0], words_[1], words_[2], words_[3]},
                 static_cast<std::ptrdiff_t>(pitch),
                 patch.columns.begin,
                 patch.rows.begin - 1};

@@ -164,8 +164,9 @@ HWY_INLINE void add_row(const Spans& spans, std::int32_t r, std::uint16_t seed,
 }
 
 template <Output kOutput>
-void add_rows_as(VoxelType type, const Spans& spans, Range rows, const std::array<std::uint16_t, 3>& seeds,
-                 const Channels& residuals, const Channels& above, const Image& image) {
+void add_rows_as(VoxelType type, const Spans& spans, Range rows,
+                 const std::array<std::uint16_t, kMostChannels>& seeds, const Channels& residuals,
+                 const Channels& above, const Image& image) {
   // The words have the image's phase, so that they are aligned too if its rows are whole lines.
   const std::size_t phase = reinterpret_cast<std::uintptr_t>(image.bytes.data()) / 2 % kLineWords;
   const std::size_t channels = kOutput == Output::none ? channel_count(type) : 1;
@@ -205,8 +206,9 @@ void fetch_rows(const Spans& spans, Range rows, const Image& image) {
   }
 }
 
-void add_rows(VoxelType type, const Spans& spans, Range rows, const std::array<std::uint16_t, 3>& seeds,
-              const Channels& residuals, const Channels& above, const Image& image) {
+void add_rows(VoxelType type, const Spans& spans, Range rows,
+              const std::array<std::uint16_t, kMostChannels>& seeds, const Channels& residuals,
+              const Channels& above, const Image& image) {
   auto* add = streams(image) ? add_rows_as<Output::streamed> : add_rows_as<Output::words>;
   if (image.pixel_bytes != 2)
     add = image.pixel_bytes == 1 ? add_rows_as<Output::bytes> : add_rows_as<Output::none>;
@@ -341,7 +343,7 @@ void decode_patches(VoxelType type, const Patches& patches, ByteView code, const
         fetch((&patch)[1], (&patch)[1].blocks[0]);
       }
       residuals.reserve(type, block.pixels);
-      std::array<std::uint16_t, 3> seeds{};
+      std::array<std::uint16_t, kMostChannels> seeds{};
       for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
         const auto predictor = static_cast<Predictor>(code[at]);
         std::memcpy(&seeds[channel], &code[at + 1], sizeof seeds[channel]);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "geometry/channels.h"
 #include "geometry/spans.h"
 
 namespace microtome::geometry {
@@ -42,7 +43,7 @@ class Patches {
 
 // The words of some of the image's pixels. A Scratch's margin may be read round each row.
 struct Picture {
-  std::array<std::uint16_t*, 3> channels{};
+  std::array<std::uint16_t*, kMostChannels> channels{};
   std::ptrdiff_t pitch = 0;
   std::int32_t left = 0;
   std::int32_t top = 0;

@@ -39,7 +39,7 @@ Result<Fixed> fix(std::string_view name, const Vec3& vector, int limit_bits, con
   return fixed;
 }
 
-Result<std::uint32_t> fill_bytes(VoxelType type, double fill) {
+Result<std::uint64_t> fill_bytes(VoxelType type, double fill) {
   if (type == VoxelType::float32) {
     if (std::isfinite(fill) && std::abs(fill) > std::numeric_limits<float>::max()) {
       return fail(Code::invalid, "fill {} is not a float32 value", fill);
@@ -47,12 +47,14 @@ Result<std::uint32_t> fill_bytes(VoxelType type, double fill) {
     return std::isnan(fill) ? kNan : std::bit_cast<std::uint32_t>(static_cast<float>(fill));
   }
   const double least = type == VoxelType::int16 ? -32768 : 0;
-  const double most = least + std::exp2(type == VoxelType::rgb8 ? 8 : 8 * voxel_bytes(type)) - 1;
+  // A larger fill may have been rounded on its way here.
+  const double most =
+      std::min(least + std::exp2(type == VoxelType::rgb8 ? 8 : 8 * voxel_bytes(type)), 0x1p53) - 1;
   if (fill != std::floor(fill) || fill < least || fill > most) {
     return fail(Code::invalid, "fill {} is not a {} value: use a whole number from {} to {}", fill,
                 type_name(type), least, most);
   }
-  const auto value = static_cast<std::uint32_t>(static_cast<std::int64_t>(fill));
+  const auto value = static_cast<std::uint64_t>(static_cast<std::int64_t>(fill));
   return type == VoxelType::rgb8 ? value * 0x010101 : value;
 }
 
@@ -137,12 +139,16 @@ Result<Plane> Plane::make(const Shape& shape, const SliceRequest& request) {
     return fail(Code::invalid, "there is no level {}: the scan has levels 0 to {}", request.level,
                 shape.levels - 1);
   }
+  const bool of_ids = shape.type == VoxelType::uint64;
+  if (of_ids && (request.interp == Interp::linear || request.slab != SlabMode::none))
+    return fail(Code::invalid,
+                "uint64 holds the ids of labels, which have no linear interpolation and no slab");
   const auto level = static_cast<std::uint32_t>(request.level);
   const Shape frame = MT_TRY(select_frame(shape, request.frame));
   Plane plane{.grid = grid_of(frame, level),
               .type = shape.type,
               .level = level,
-              .interp = request.interp,
+              .interp = of_ids ? Interp::nearest : request.interp,
               .slab = request.slab,
               .width = static_cast<std::int32_t>(request.width),
               .height = static_cast<std::int32_t>(request.height),

@@ -97,7 +97,7 @@ struct Plane {
   Halvings halvings{};  // Of that level.
   Interp interp = Interp::linear;
   SlabMode slab = SlabMode::none;
-  std::uint32_t fill = 0;  // The pixel's bytes, from the low end.
+  std::uint64_t fill = 0;  // The pixel's bytes, from the low end.
   std::int32_t width = 0;
   std::int32_t height = 0;
   std::int32_t planes = 1;

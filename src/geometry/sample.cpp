@@ -110,7 +110,7 @@ void linear(const Job& job, const std::byte* sheet, const Channels& values) {
 
 template <VoxelType kType>
 void nearest(const Job& job, const std::byte* sheet, const Channels& values) {
-  const std::array out{values[0], values[1], values[2]};
+  const std::array out{values[0], values[1], values[2], values[3]};
   Ring ring;
   job.run<kType>(
       [&](std::array<Point, 2> points, std::size_t at) HWY_ATTR __attribute__((always_inline)) {
@@ -135,10 +135,10 @@ void sample_pixels(const Plane& plane, const Dims& cell, std::int32_t k,
                    Prefetches& prefetches, const Channels& values) {
   using enum VoxelType;
   // Types share a kernel where they can.
-  static constexpr std::array kLinear{linear<uint16>,  linear<uint16>, linear<uint16>,
-                                      linear<float32>, linear<rgb8>,   linear<uint32>};
-  static constexpr std::array kNearest{nearest<uint16>,  nearest<uint16>, nearest<uint16>,
-                                       nearest<float32>, nearest<rgb8>,   nearest<float32>};
+  static constexpr std::array kLinear{linear<uint16>, linear<uint16>, linear<uint16>, linear<float32>,
+                                      linear<rgb8>,   linear<uint32>, nearest<uint64>};
+  static constexpr std::array kNearest{nearest<uint16>, nearest<uint16>,  nearest<uint16>, nearest<float32>,
+                                       nearest<rgb8>,   nearest<float32>, nearest<uint64>};
   auto* kernel = (plane.interp == Interp::nearest ? kNearest : kLinear)[static_cast<std::size_t>(plane.type)];
   if (kernel == linear<uint16> && sheet.steep())
     kernel = plane.type == int16 ? linear<int16, true> : linear<uint16, true>;

@@ -87,7 +87,7 @@ std::size_t paste_values(VoxelType type, const Channels& values, std::span<const
   return count;
 }
 
-Filler::Filler(const Image& image, std::uint32_t value) : image_(image), row_(image.row_bytes) {
+Filler::Filler(const Image& image, std::uint64_t value) : image_(image), row_(image.row_bytes) {
   std::memcpy(row_.data(), &value, image.pixel_bytes);
   for (std::size_t done = image.pixel_bytes; done < row_.size(); done *= 2)
     std::memcpy(row_.data() + done, row_.data(), std::min(done, row_.size() - done));

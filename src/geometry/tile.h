@@ -67,7 +67,7 @@ std::size_t paste_values(VoxelType type, const Channels& values, std::span<const
 // Writes one value to the pixels that no tile has.
 class Filler {
  public:
-  Filler(const Image& image, std::uint32_t value);
+  Filler(const Image& image, std::uint64_t value);
 
   void run(std::size_t j, std::size_t begin, std::size_t end) const;
   // In the rows that `inside` has.

@@ -32,8 +32,9 @@ constexpr std::uint64_t kBackgroundEvery = 4;  // Of a session's turns, its back
 constexpr Duration kLinger = 3ms;              // How long part of a reply may wait for the reads of the rest.
 constexpr Duration kLoanLinger = 100ms;        // The same for loans, which come one by one.
 
-// No frame is too long for a connection.
-static_assert(kFrameExtents * (geometry::kMaxBlobBytes + sizeof(wire::Answer)) < wire::kMaxMessageBytes);
+// No frame is too long for a connection, since a leaf stops with the answer that passes the room to send.
+static_assert(kTurnBytes + geometry::kMaxBlobBytes + (kFrameExtents * sizeof(wire::Answer)) <
+              wire::kMaxMessageBytes);
 
 struct Meters {
   metrics::Number& tasks = metrics::number("asks_queued", "Clients' asks in progress.");

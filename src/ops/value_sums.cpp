@@ -96,6 +96,10 @@ Result<> Binning::check() const {
 void ValueSums::add_voxels(VoxelType type, ByteView voxels, const Binning& binning) {
   if (voxels.empty()) return;
   histogram.resize(binning.bins);
+  if (type == VoxelType::uint64) {
+    finite += values_of<std::uint64_t>(voxels).size();
+    return;
+  }
   if (type == VoxelType::float32) {
     add_floats(values_of<float>(voxels), *this);
     return add_to_bins(values_of<float>(voxels), binning, histogram);

@@ -40,7 +40,7 @@ struct ValueSums {
 
   static constexpr int kLeastExponent = -149;  // That of a subnormal float.
 
-  // The type is not rgb8, and the voxels are at most those of one extent.
+  // The type is not rgb8, and the voxels are at most those of one extent. Those of uint64 are only counted.
   void add_voxels(VoxelType type, ByteView voxels, const Binning& binning);
   void add(const ValueSums& other);
 

@@ -18,7 +18,7 @@ MT_VECTORISE void phantom_row(std::uint32_t seed, Dims start, std::uint32_t coun
 }
 
 // The voxel's bytes, in the low end of the result.
-std::uint32_t noise_voxel(VoxelType type, std::uint32_t hash) {
+std::uint64_t noise_voxel(VoxelType type, std::uint32_t hash) {
   switch (type) {
     case VoxelType::uint8:
       return hash >> 24;
@@ -30,6 +30,8 @@ std::uint32_t noise_voxel(VoxelType type, std::uint32_t hash) {
       return std::bit_cast<std::uint32_t>((static_cast<float>(hash >> 8) - 8388608.0F) / 256);
     case VoxelType::uint32:
       return hash;
+    case VoxelType::uint64:
+      return hash * std::uint64_t{0x9E37'79B9'7F4A'7C15};
     case VoxelType::rgb8:
       break;
   }
@@ -55,7 +57,7 @@ void fill_noise(VoxelType type, std::uint32_t seed, const Box& box, std::span<st
   for (std::uint32_t z = 0; z < box.size[2]; ++z) {
     for (std::uint32_t y = 0; y < box.size[1]; ++y) {
       for (std::uint32_t x = 0; x < box.size[0]; ++x, next += bytes) {
-        const std::uint32_t voxel =
+        const std::uint64_t voxel =
             noise_voxel(type, voxel_hash(box.start[0] + x, box.start[1] + y, box.start[2] + z, seed));
         std::memcpy(next, &voxel, bytes);
       }

@@ -13,21 +13,21 @@
 namespace microtome::reference {
 namespace {
 
-using Voxel = std::uint32_t;
+using Voxel = std::uint64_t;
 constexpr Voxel kNan = 0x7FC00000;
 
-float real(Voxel voxel) { return std::bit_cast<float>(voxel); }
-Voxel stored(float value) { return std::isnan(value) ? kNan : std::bit_cast<Voxel>(value); }
+float real(Voxel voxel) { return std::bit_cast<float>(static_cast<std::uint32_t>(voxel)); }
+Voxel stored(float value) { return std::isnan(value) ? kNan : std::bit_cast<std::uint32_t>(value); }
 
 std::int64_t channel(VoxelType type, Voxel voxel, int index) {
   if (type == VoxelType::int16) return static_cast<std::int16_t>(voxel);
-  return type == VoxelType::rgb8 ? (voxel >> (8 * index)) & 255 : voxel;
+  return static_cast<std::int64_t>(type == VoxelType::rgb8 ? (voxel >> (8 * index)) & 255 : voxel);
 }
 
 // The integer voxel whose channel `index` is `value(index)`.
 template <class F>
 Voxel from_channels(VoxelType type, F value) {
-  if (type == VoxelType::uint32) return static_cast<Voxel>(value(0));
+  if (type == VoxelType::uint32 || type == VoxelType::uint64) return static_cast<Voxel>(value(0));
   if (type != VoxelType::rgb8) return static_cast<Voxel>(value(0)) & 0xFFFF;
   return static_cast<Voxel>(value(0) | (value(1) << 8) | (value(2) << 16));
 }
@@ -53,6 +53,7 @@ Voxel blend(VoxelType type, Interp interp, Voxel a, Voxel b, std::int64_t weight
 }
 
 std::optional<Voxel> sample(const Source& source, Point p, Interp interp) {
+  if (source.type == VoxelType::uint64) interp = Interp::nearest;
   Dims lo{};
   Dims hi{};
   Point weight{};

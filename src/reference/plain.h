@@ -29,7 +29,7 @@ FixedPlane fix_plane(const SliceRequest& request, const Dims& halvings = {});
 struct Source {
   VoxelType type = VoxelType::uint16;
   Dims dims{};
-  std::function<std::uint32_t(const Dims&)> voxel;
+  std::function<std::uint64_t(const Dims&)> voxel;
   Dims halvings{};  // How many times each axis of the scan was halved to make it.
 };
 

@@ -16,7 +16,7 @@ Source dense_source(VoxelType type, const Dims& dims, ByteView voxels) {
   return {type, dims, [=](const Dims& at) {
             const std::size_t index =
                 at[0] + (std::size_t{dims[0]} * (at[1] + (std::size_t{dims[1]} * at[2])));
-            std::uint32_t voxel = 0;
+            std::uint64_t voxel = 0;
             std::memcpy(&voxel, &voxels[index * voxel_bytes(type)], voxel_bytes(type));
             return voxel;
           }};
@@ -105,7 +105,7 @@ Bytes level_voxels(const DenseScan& scan, std::uint32_t level) {
   for (std::uint32_t z = 0; z < source.dims[2]; ++z) {
     for (std::uint32_t y = 0; y < source.dims[1]; ++y) {
       for (std::uint32_t x = 0; x < source.dims[0]; ++x) {
-        const std::uint32_t voxel = source.voxel({x, y, z});
+        const std::uint64_t voxel = source.voxel({x, y, z});
         voxels.append(std::as_bytes(std::span(&voxel, 1)).first(voxel_bytes(scan.type)));
       }
     }

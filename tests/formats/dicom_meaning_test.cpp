@@ -205,6 +205,22 @@ TEST_F(DicomMeaningTest, ASegmentationIsLabelsAndItsAbsentFramesAreEmpty) {
   };
   EXPECT_TRUE(
       refused(add(image.sequence(0x5200'9230, {segment(1), segment(2)})), {"segment 1", "segment 2"}));
+
+  const auto described = [](int number, const char* name) {
+    return Dicom()
+        .number(0x0062'0004, number)
+        .text(0x0062'0005, "LO", name)
+        .text(0x0062'000D, "US", packed<std::uint16_t>({43'944, 43'902, 51'918}));
+  };
+  image.text(0x0010'0010, "PN", "Jones^Ann")
+      .sequence(0x0062'0002, {described(1, "Liver"), described(2, "Cyst Jones")});
+  const LabelTable table =
+      alone(image.sequence(0x5200'9230,
+                           {segment(2), placed(6).sequence(0x0062'000A, {Dicom().number(0x0062'000B, 2)})}))
+          .volume.label_table;
+  ASSERT_EQ(table.size(), 1U);
+  EXPECT_TRUE(table.at(1).name.starts_with("Cyst") && !table.at(1).name.contains("Jones"));
+  EXPECT_EQ(table.at(1).colour, "#ff8000");
 }
 
 TEST_F(DicomMeaningTest, RoundingIsNoShear) {

@@ -163,7 +163,10 @@ TEST_F(StatedTest, LabelsAreStoredExactlyOrNotAtAll) {
     EXPECT_EQ(scan.real().back(), static_cast<double>(id));
   }
   EXPECT_TRUE(refused(file(614'454'277, 0), {"--labels"}));
-  const Result<Loaded> wide = try_load(file((1LL << 32) + 1, 0), {.round = true, .labels = true});
+  constexpr std::int64_t kWide = (1LL << 60) + 1;
+  EXPECT_TRUE(
+      loaded(file(kWide, 0), {.round = true, .labels = true}).voxels.ends_with(packed(std::vector{kWide})));
+  const Result<Loaded> wide = try_load(file(-kWide, 0), {.round = true, .labels = true});
   ASSERT_FALSE(wide);
   EXPECT_TRUE(mentions(wide.error().message, {"renumber"}));
   EXPECT_FALSE(wide.error().message.contains("round"));

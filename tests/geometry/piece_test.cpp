@@ -176,6 +176,19 @@ TEST_P(Pieces, OfViewedPlanesMatchTheReference) {
   EXPECT_TRUE(ring_painter() == nullptr || by_rings > checked / 2);
 }
 
+TEST_P(Pieces, OfWideIdsMatchTheReference) {
+  Dice dice(first_seed(GetParam()));
+  const Dims dims{125, 100, 96};
+  const Scan scan({dims, VoxelType::uint64}, dice.smooth_voxels(VoxelType::uint64, dims));
+  std::uint32_t checked = 0;
+  for (int turn = 0; turn < 24; ++turn) {
+    SliceRequest request = turn % 4 == 0 ? dice.aligned_request(dims, false) : viewed_plane(dice, dims);
+    request.interp = Interp::automatic;
+    checked += check_pieces(dice, scan, request) ? 1 : 0;
+  }
+  EXPECT_GT(checked, 10U);
+}
+
 // A large image is written past the CPU's cache, and a magnified cube is several patches.
 TEST_P(Pieces, OfLargeImagesMatchTheReference) {
   Dice dice(first_seed(GetParam()));

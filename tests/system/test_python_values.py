@@ -124,7 +124,8 @@ def test_wide_labels_keep_their_ids_and_are_never_blended(client, dtype):
 
 def test_labels_that_do_not_fit_are_refused(client):
     assert client.ingest("signed", np.full((2, 2, 2), -1), labels=True)[0, 0, 0] == -1
-    for value in 2**32, -40_000, 0.5:
+    assert client.ingest("wide", np.full((2, 2, 2), 2**60 + 1), labels=True)[0, 0, 0].item() == 2**60 + 1
+    for value in 2.0**32, -40_000, 0.5:
         with pytest.raises(mt.InvalidError, match="cannot be stored"):
             client.ingest("refused", np.full((2, 2, 2), value), labels=True)
 

@@ -2,7 +2,7 @@
 
 import type { Vec } from "./vector";
 
-export type VoxelType = "uint8" | "int16" | "uint16" | "uint32" | "float32" | "rgb8";
+export type VoxelType = "uint8" | "int16" | "uint16" | "uint32" | "uint64" | "float32" | "rgb8";
 export type SlabMode = "none" | "max" | "min" | "mean";
 type AffineRow = readonly [number, number, number, number];
 
@@ -30,6 +30,7 @@ export interface Scan {
   window: (DisplayWindow & { curve?: Curve }) | null;
   inverted: boolean;
   labels: boolean;
+  label_table?: Partial<Record<string, { name?: string; colour?: string }>>; // By id.
   source: string;
   doubts: string[];
   attributes: Record<string, string>;
@@ -43,6 +44,9 @@ export interface Scan {
   channels?: number;
   channel_info?: { name?: string; colour?: string; window?: DisplayWindow | null }[];
 }
+
+/** Greys would hide the colours of a table of labels, and could not tell ids of 64 bits apart. */
+export const hasOwnColours = ({ type, label_table }: Scan): boolean => type === "uint64" || !!label_table;
 
 // The limits of docs/slice-definition.md. That on pixels is a slab's.
 export const MAX_SIDE = 1 << 14;
@@ -78,6 +82,7 @@ export interface CurveRequest extends Sampling {
 
 export type AnyRequest = SliceRequest | CurveRequest;
 
+/** A pixel of rgb8 is three elements, and one of uint64 is two: its low half and its high half. */
 export type Pixels = Uint8Array | Int16Array | Uint16Array | Uint32Array | Float32Array;
 
 /** `error` is one of the gateway's error names. */

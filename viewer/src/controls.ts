@@ -1,6 +1,6 @@
 // The toolbar and the keyboard.
 
-import type { DisplayWindow, SlabMode } from "./api";
+import { hasOwnColours, type DisplayWindow, type SlabMode } from "./api";
 import { find, setText, toast } from "./dom";
 import { stepTime, timePoints } from "./frames";
 import type { Pane } from "./pane";
@@ -245,6 +245,14 @@ export class Controls {
     find("ruler-tools", HTMLElement).hidden = this.viewer.tool !== "ruler" && rulers.length === 0;
     find("undo", HTMLButtonElement).disabled = !this.viewer.history?.canUndo;
     for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
+    find("window-tools", HTMLElement).hidden =
+      !!this.viewer.open && hasOwnColours(this.viewer.open.space.scan);
+    // An id with its name needs more room than a number.
+    for (const [id, space] of [
+      ["value", this.viewer.open?.space],
+      ["label", this.viewer.labels.space],
+    ] as const)
+      find(id, HTMLElement).classList.toggle("named", !!space && hasOwnColours(space.scan));
     if (!this.viewer.open) {
       for (const id of ["width", "centre", "thickness"]) find(id, HTMLInputElement).value = "";
       return;

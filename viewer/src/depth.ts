@@ -14,6 +14,7 @@ const RANGES = {
   int16: [-32_768, 32_767],
   uint16: [0, 65_535],
   uint32: [0, 2 ** 32 - 1],
+  uint64: [0, 0], // It has no slabs.
   float32: ["nan", "nan"],
 } as const;
 

@@ -1,6 +1,6 @@
 // A scan's time points and channels: which a view shows, in what colours, and what they are called.
 
-import type { DisplayWindow, Scan } from "./api";
+import { hasOwnColours, type DisplayWindow, type Scan } from "./api";
 import { nameText, short } from "./text";
 
 /** How one channel is drawn. */
@@ -29,7 +29,8 @@ const COLOURS = ["#00ff00", "#ff0000", "#0000ff", "#ffffff", "#ff00ff", "#00ffff
 
 export const timePoints = (scan: Scan): number => scan.time_points ?? 1;
 export const channelCount = (scan: Scan): number => scan.channels ?? 1;
-export const mayMix = (scan: Scan): boolean => channelCount(scan) > 1 && scan.type !== "rgb8";
+export const mayMix = (scan: Scan): boolean =>
+  channelCount(scan) > 1 && scan.type !== "rgb8" && !hasOwnColours(scan);
 
 /** A microscope's channels are dyes, which are read together. A scanner's are echoes or energies, read one by one. */
 export function initialFrames(scan: Scan, window: DisplayWindow): Frames {

@@ -1,6 +1,6 @@
 // Everything drawn over a pane's pixels. It goes on the same canvas, so a saved PNG carries it too.
 
-import type { AnyRequest, Scan } from "./api";
+import { hasOwnColours, type AnyRequest, type Scan } from "./api";
 import { description } from "./attributes";
 import { wrap } from "./caption";
 import { channelName, inkOf, timePoints, timeText, type Inks } from "./frames";
@@ -278,7 +278,11 @@ function displayCaptions(shot: Shot, { level, coarse, quality, greys, labels }: 
   const { width, centre } = windowText(greys.window);
   const lines: Caption[] = [
     ...channelCaptions(shot, greys),
-    [`W ${width}  L ${centre}${greys.invert ? "  Inverted" : ""}`],
+    [
+      hasOwnColours(shot.space.scan)
+        ? "Labels in colour"
+        : `W ${width}  L ${centre}${greys.invert ? "  Inverted" : ""}`,
+    ],
     [`Zoom ${short(shot.zoom, 3)}×`],
   ];
   const coarsening = COARSENINGS[quality - PREVIEW - 1];

@@ -2,22 +2,18 @@
 // or a dose, so its colours rise with its values.
 
 import type { Scan } from "./api";
+import { labelId, type Stored } from "./label_ids";
 import { clamp } from "./vector";
 import { defaultWindow, type View } from "./view";
 
 const GOLDEN = 0.6180339887498949; // Hues this far apart stay distinct for neighbouring ids.
+const PRIME = 2n ** 32n - 5n; // Every bit of an id counts in its remainder.
 
-const MOST_OFF = 0.05; // As in statistics.
-
-/** A writer that scales a mask into 8 or 16 bits leaves each label a little off its number. */
-export function labelId({ type, slope, intercept }: Scan, stored: number): number {
-  const real = stored * slope + intercept;
-  const rounding = type === "float32" ? 0 : Math.min(MOST_OFF, 0.51 * Math.abs(slope));
-  return Math.abs(real - Math.round(real)) <= rounding ? Math.round(real) : real;
-}
-
-/** As 0xBBGGRR. */
-export function labelColour(id: number): number {
+/** As 0xBBGGRR. Without a colour in the scan's table, it depends on the id alone. */
+export function labelColour(scan: Scan, label: Stored): number {
+  const rgb = parseInt(scan.label_table?.[String(label)]?.colour?.slice(1) ?? "", 16);
+  if (rgb >= 0) return (rgb >> 16) | (rgb & 0xff00) | ((rgb & 255) << 16);
+  const id = typeof label === "bigint" ? Number(label % PRIME) : label;
   const hue = 6 * ((Math.abs(id) * GOLDEN) % 1);
   const top = [255, 215, 235][Math.abs(Math.round(id)) % 3] ?? 255;
   const channel = (turn: number): number => {
@@ -44,13 +40,15 @@ export function heatRange(scan: Scan, chosen: View["heat"]): [number, number] {
 }
 
 /** From a stored value to its colour, or to null where the image is left as it is. */
-export function overlayColours(scan: Scan, heat: View["heat"]): (stored: number) => number | null {
+export function overlayColours(scan: Scan, heat: View["heat"]): (stored: Stored) => number | null {
   const [from, to] = heatRange(scan, heat);
   return (stored) => {
-    const value = scan.labels ? labelId(scan, stored) : stored * scan.slope + scan.intercept;
-    if (!value) return null;
-    if (scan.labels) return labelColour(value);
-    return value > from ? heatColour((value - from) / (to - from)) : null;
+    if (scan.labels) {
+      const id = labelId(scan, stored);
+      return id ? labelColour(scan, id) : null;
+    }
+    const value = Number(stored) * scan.slope + scan.intercept;
+    return value && value > from ? heatColour((value - from) / (to - from)) : null;
   };
 }
 

@@ -2,7 +2,7 @@
 // interpolated, and may be of a coarser level. Repeating the read is also how a viewer at rest learns of
 // a new version or a removed scan, be it the image or its labels.
 
-import type { Failure } from "./api";
+import type { Failure, Pixels } from "./api";
 import { frameOf } from "./frames";
 import { SILENT_AFTER_MS, type Reading } from "./messages";
 import type { Source } from "./source";
@@ -127,8 +127,8 @@ export class Probe {
   }
 
   /** The overlay's stored value at the spot. It is undefined until it is known. */
-  get overlaid(): number | undefined {
-    return this.answer?.labels?.[0];
+  get overlaid(): Pixels | undefined {
+    return this.answer?.labels ?? undefined;
   }
 
   private settle(id: number | undefined, answer: Reading | null, failure: Failure | null): boolean {

@@ -1,10 +1,11 @@
 // The status bar: the connection, what is under the pointer, and how much of the active pane's stack is loaded.
 
-import type { Scan } from "./api";
+import type { Pixels, Scan } from "./api";
 import { find, setText } from "./dom";
+import { storedAt } from "./label_ids";
 import type { Status } from "./messages";
-import { cssColour, labelId, overlayColours } from "./palette";
-import { realValue } from "./text";
+import { cssColour, overlayColours } from "./palette";
+import { labelText, realValue } from "./text";
 
 export interface Report {
   connected: boolean;
@@ -12,7 +13,7 @@ export interface Report {
   status: Status;
   reading: Record<"position" | "voxel" | "value", string> | null;
   /** `stored` is null outside the overlay, and undefined until it is known. */
-  overlay: { scan: Scan; heat: [number, number] | null; stored: number | null | undefined } | null;
+  overlay: { scan: Scan; heat: [number, number] | null; stored: Pixels | null | undefined } | null;
 }
 
 function drawOverlay(overlay: Report["overlay"]): void {
@@ -20,10 +21,10 @@ function drawOverlay(overlay: Report["overlay"]): void {
     !overlay ? "–" : overlay.stored === null ? "none" : "…",
     null,
   ];
-  if (typeof overlay?.stored === "number") {
+  if (overlay?.stored) {
     const { scan, heat, stored } = overlay;
-    text = scan.labels ? String(labelId(scan, stored) || "none") : realValue(scan, [stored]);
-    colour = overlayColours(scan, heat)(stored);
+    colour = overlayColours(scan, heat)(storedAt(scan, stored));
+    text = !scan.labels ? realValue(scan, stored) : colour === null ? "none" : labelText(scan, stored);
   }
   setText("label-kind", overlay?.heat ? "Overlay" : "Label");
   setText("label", text);

@@ -1,6 +1,7 @@
 // Numbers and failures in the words that the viewer shows.
 
-import type { DisplayWindow, Failure, Scan } from "./api";
+import { hasOwnColours, type DisplayWindow, type Failure, type Scan } from "./api";
+import { labelId, labelName, storedAt } from "./label_ids";
 import { clamp } from "./vector";
 
 const VALUE_DIGITS = [7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17];
@@ -34,9 +35,16 @@ export function distance(amount: number, unit: "mm" | "voxels"): string {
     : `${short(amount, amount < 100 ? 3 : 4)} ${unit}`;
 }
 
+/** The id comes first, so that a long name cannot push it out of sight. */
+export function labelText(scan: Scan, stored: ArrayLike<number>): string {
+  const id = labelId(scan, storedAt(scan, stored));
+  return `${id} ${labelName(scan, id)}`.trim();
+}
+
 /** With enough digits that no other stored value reads the same. */
 export function realValue(scan: Scan, stored: ArrayLike<number>): string {
   if (scan.type === "rgb8") return `RGB ${Array.from(stored).join(", ")}`;
+  if (hasOwnColours(scan)) return labelText(scan, stored);
   const [voxel, round] = [stored[0] ?? NaN, scan.type === "float32" ? Math.fround : Math.round];
   const texts = VALUE_DIGITS.map((digits) => short(voxel * scan.slope + scan.intercept, digits));
   const value =

@@ -80,8 +80,8 @@ const BASES: Record<PaneName, Basis> = {
 export const normalOf = (basis: Basis): Vec => cross(basis.right, basis.down);
 
 /** The mean of two labels is a third, which the scan may not even have. */
-export const slabModes = ({ labels }: Scan): SlabMode[] =>
-  labels ? ["none", "max", "min"] : ["none", "max", "min", "mean"];
+export const slabModes = ({ labels, type }: Scan): SlabMode[] =>
+  type === "uint64" ? ["none"] : labels ? ["none", "max", "min"] : ["none", "max", "min", "mean"];
 
 export function defaultWindow(scan: Scan, channel = 0): DisplayWindow {
   const own = (channelCount(scan) > 1 ? scan.channel_info?.[channel]?.window : null) ?? scan.window;
@@ -92,6 +92,7 @@ export function defaultWindow(scan: Scan, channel = 0): DisplayWindow {
     int16: [-1024, 3071],
     uint16: [0, 4095],
     uint32: [0, 4095],
+    uint64: [0, 4095],
     float32: [0, 1],
   }[scan.type] as [number, number];
   return {

@@ -48,9 +48,11 @@ Result<catalog::ScanRecord> corrected(catalog::ScanRecord record, const ScanChan
       return fail(Code::invalid, "a colour scan cannot hold labels");
     // Reduced levels average values but pick labels, so they are right only for the flag of their ingest.
     info.volume.labels = *changes.labels;
+    info.volume.label_table.clear();
     const std::uint32_t withheld = std::exchange(record.withheld_levels, info.levels - 1);
     info.levels = 1 + withheld;
   }
+  if (changes.label_table) info.volume.label_table = *changes.label_table;
   info.attributes = MT_TRY(with_tags(std::move(info.attributes), changes.tags));
   return record;
 }

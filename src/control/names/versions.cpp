@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/attributes.h"
+#include "base/label_table.h"
 #include "catalog/edits.h"
 #include "catalog/likeness.h"
 
@@ -258,7 +259,10 @@ Result<> check_unprotected(const CommitRecord& commit) {
 Result<> check_description(const ScanInfo& info) {
   MT_TRY(geometry::check_shape(geometry::shape_of(info)));
   MT_TRY(check_attributes(info.attributes));
-  if (dump(info).size() <= kMaxInfoBytes) return {};
+  MT_TRY(check_labels_of(info.volume));
+  Json rest = info;
+  rest.erase("label_table");  // It has a limit of its own.
+  if (dump(rest).size() <= kMaxInfoBytes) return {};
   return fail(Code::invalid, "a scan's description is limited to {} bytes", kMaxInfoBytes);
 }
 

@@ -158,6 +158,7 @@ Result<Json> begin(const Context& context, const wire::Principal& who, const Jso
       MT_TRY(read_name(context, MT_TRY(permitted_name(who, in.at("name"))))).value.commit;
   MT_TRY(check_may_change(who, commit));
   catalog::EditTicket ticket = ticket_for(context, commit);
+  ticket.format_level = context.view.get()->settings.formats.written;
   // Whoever has a draft's nonce can end it.
   if (who.has_role(wire::Role::ingest, commit.name))
     ticket.drafts = MT_TRY(draft_nonces(context, commit.name));
@@ -187,7 +188,7 @@ std::optional<catalog::ScanRecord> find_made(const catalog::EditScan& in, const 
            (record.renames > 0 || std::ranges::count(commit.renumbered, record.id(), &Numbered::id) > 0);
   });
   if (in.edit.kind == Edit::Kind::undelete ||
-      (renumbered && (changes.affine || changes.spacing_mm || changes.labels)))
+      (renumbered && (changes.affine || changes.spacing_mm || changes.labels || changes.label_table)))
     return renumbered;
   return first_record(commit, [&](const auto& record) { return record.info.version == in.ticket.version; });
 }

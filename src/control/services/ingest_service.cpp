@@ -305,8 +305,8 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   if (record.layout.copies() < meta.value.settings.copies)
     return fail(Code::conflict, "the cluster began to keep three copies during the ingest of {}; repeat it",
                 dump(record.info.name));
-  if (record.info.volume.frames() > 1 && meta.value.settings.formats.written < 2)
-    return catalog::frames_need_upgrade();
+  if (needs_level_2(record.info.volume) && meta.value.settings.formats.written < 2)
+    return catalog::needs_upgrade(record.info.volume);
   ScanEntry& entry = row.value;
   Change change = Change().require(meta);
   MT_TRY(close_draft(context, pending.value, IngestEnd::committed, change));
@@ -404,10 +404,10 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
       // Nodes may have lost copies since the client confirmed them. It joins the draft anew, and asks again.
       return fail(Code::conflict, "the ingest of {} was silent for too long before its commit; repeat it",
                   dump(name));
-    } else if (current && current->info.volume.frames() > 1 && ingest.format_level < 2) {
+    } else if (current && needs_level_2(current->info.volume) && ingest.format_level < 2) {
       // An earlier client, which does not repeat the level, cannot have seen what it would replace.
       if (MT_TRY(abandon(context, pending, Change().require(row))))
-        return catalog::frames_need_client(Code::invalid, current->info);
+        return catalog::needs_client(Code::invalid, current->info);
       continue;
     } else if (replaces && *replaces != (current ? current->info.version : 0)) {
       if (*replaces == 0) return name_taken(name);

@@ -24,6 +24,7 @@ namespace {
 
 constexpr std::size_t kMaxNames = 10'000;  // In one request for hints.
 constexpr std::uint32_t kMaxPage = 1000;
+constexpr std::size_t kMaxPageBytes = wire::kMaxMessageBytes / 2;  // Tables of labels can be long.
 constexpr std::uint64_t kMaxReservedVersion = 1ULL << 48;  // Well within what JavaScript counts exactly.
 constexpr Duration kLocateTime = 5s;
 constexpr std::uint64_t kReadsPerNode = 16;   // For each copy. A busy disk serves them well within that time.
@@ -31,13 +32,14 @@ constexpr Duration kSharingPatience = 300ms;  // The most that an open waits for
 
 bool reads_level_2(const Json& request) { return request.value("format_level", 1) >= 2; }
 
-// An earlier client would take a frame's size for the scan's. It must still see the name, or a backup would
-// take the scan for removed.
+// An earlier client would take a frame's size for the scan's, and refuse a page with an unknown type. It must
+// still see the name, or a backup would take the scan for removed.
 Json listed(const catalog::ScanRecord& record, const Json& request) {
   Json scan = description_of(record);
-  if (record.info.volume.frames() == 1 || reads_level_2(request)) return scan;
+  if (!needs_level_2(record.info.volume) || reads_level_2(request)) return scan;
   scan["dims"] = Dims{};
-  scan["doubts"].push_back(catalog::frames_need_client(Code::invalid, record.info).error().message);
+  if (record.info.volume.type == VoxelType::uint64) scan["type"] = VoxelType::uint32;
+  scan["doubts"].push_back(catalog::needs_client(Code::invalid, record.info).error().message);
   return scan;
 }
 
@@ -73,9 +75,8 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
                 dump(name));
   // A client of release 0.7 that has an earlier version open drops it only after `not_found`.
-  if (record.info.volume.frames() > 1 && !reads_level_2(in))
-    return catalog::frames_need_client(record.info.version > 1 ? Code::not_found : Code::invalid,
-                                       record.info);
+  if (needs_level_2(record.info.volume) && !reads_level_2(in))
+    return catalog::needs_client(record.info.version > 1 ? Code::not_found : Code::invalid, record.info);
   if (record.layout.whole && !reads_level_2(in))
     return fail(Code::invalid,
                 "version {} of {} was stored by release 0.8 or later, and needs a client of such a release",
@@ -136,7 +137,16 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
     }
   };
   Json reply{{"scans", Json::array()}, {"more", listing.page.more}, {"mark", listing.mark}};
-  for (ScanRow& row : listing.page.rows) describe(row.value.commit, reply["scans"]);
+  for (std::size_t bytes = 0; ScanRow & row : listing.page.rows) {
+    if (bytes > kMaxPageBytes) {
+      reply["more"] = true;
+      break;
+    }
+    Json& scans = reply["scans"];
+    const std::size_t before = scans.size();
+    describe(row.value.commit, scans);
+    for (std::size_t i = before; i < scans.size(); ++i) bytes += dump(scans[i]).size();
+  }
   for (ScanRow& row : listing.revised)
     describe(row.value.commit, reply["revised"][row.value.commit.name] = Json::array());
   return reply;

@@ -203,13 +203,13 @@ Result<bool> shows_data(const Opening& opening, const View& view, const View& le
     MT_TRY(read(box, voxels.span()));
     double most = 0;
     visit(next.sample, [&]<class T>(T) {
+      const auto fill = static_cast<double>(array.fill);
       // Averaging the fill value may round it.
-      const double slack =
-          std::is_integral_v<T> && array.fill != 0 ? 1 : 1e-4 * std::max(std::abs(array.fill), 1.0);
+      const double slack = std::is_integral_v<T> && fill != 0 ? 1 : 1e-4 * std::max(std::abs(fill), 1.0);
       for (std::size_t i = 0; i < box.voxels(); ++i) {
         const auto value = static_cast<double>(load<T>(voxels.data(), i));
-        if (std::isnan(array.fill) && !std::isnan(value)) most = 1;
-        if (const double off = std::abs(value - array.fill); off > slack) most = std::max(most, off);
+        if (std::isnan(fill) && !std::isnan(value)) most = 1;
+        if (const double off = std::abs(value - fill); off > slack) most = std::max(most, off);
       }
     });
     return most;
@@ -280,7 +280,10 @@ Result<> check_chunks(const Opening& opening, const View& view, std::span<const 
         "{}, and {}: the copy may be incomplete. Copy the rest, or if they are blank, give --absent-is-blank",
         absent, sign);
   }
-  volume.doubts.push_back(fmt::format("{}, and were read as {}", absent, view.array.fill));
+  volume.doubts.push_back(
+      fmt::format("{}, and were read as {}", absent, visit(view.array.sample, [&]<class T>(T) {
+                    return fmt::format("{}", static_cast<T>(view.array.fill));
+                  })));
   return {};
 }
 

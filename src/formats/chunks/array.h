@@ -20,7 +20,7 @@ struct Array {
   Shape chunk;  // The unit of decoding.
   Shape chunk_strides;
   Sample sample = Sample::uint8;
-  double fill = 0;
+  long double fill = 0;                 // Unlike a double, it holds every 64-bit integer.
   std::vector<std::string> axis_names;  // Empty if not given.
   std::size_t scratch_bytes = 0;        // What decoding a chunk takes, beyond twice its size.
 

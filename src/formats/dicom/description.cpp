@@ -3,6 +3,7 @@
 #include <iconv.h>
 
 #include "base/json.h"
+#include "base/label_table.h"
 #include "formats/dicom/lookup.h"
 #include "formats/dicom/masking.h"
 
@@ -77,7 +78,39 @@ std::string iso_date(std::string_view text) {
   return digits.insert(6, "-").insert(4, "-");
 }
 
+// From DICOM's scaled CIELab (PS3.3, C.10.7.1.1) to sRGB. Like DCMTK, it takes the white of sRGB for white.
+std::string colour_of(const std::vector<double>& scaled) {
+  if (scaled.size() != 3) return "";
+  const auto cubed = [](double t) { return t > 6.0 / 29 ? t * t * t : 108.0 / 841 * (t - (4.0 / 29)); };
+  const double light = ((scaled[0] / 655.35) + 16) / 116;
+  const double x = 0.95047 * cubed(light + (((scaled[1] / 257) - 128) / 500));
+  const double y = cubed(light);
+  const double z = 1.08883 * cubed(light - (((scaled[2] / 257) - 128) / 200));
+  std::array rgb{(3.2404542 * x) - (1.5371385 * y) - (0.4985314 * z),
+                 (-0.9692660 * x) + (1.8760108 * y) + (0.0415560 * z),
+                 (0.0556434 * x) - (0.2040259 * y) + (1.0572252 * z)};
+  for (double& part : rgb)
+    part = std::clamp(part > 0.0031308 ? (1.055 * std::pow(part, 1 / 2.4)) - 0.055 : 12.92 * part, 0.0, 1.0);
+  return colour_text(rgb, 1);
+}
+
 }  // namespace
+
+LabelTable segments_of(const Elements& elements) {
+  LabelTable table;
+  for (const Attributes& item : elements.list(Tag::segments)) {
+    const Lookup segment(elements, item);
+    const auto text = [&](Tag tag) {
+      return to_utf8(std::string(segment.text(tag).substr(0, kMaxTextBytes)), encoding_of(segment));
+    };
+    const std::string patient(trim(text(Tag::patient_name), "^= "));
+    if (const auto number = segment.number<std::uint16_t>(Tag::described_segment)) {
+      table[*number] = {masked(text(Tag::segment_label), patient, text(Tag::patient_id)),
+                        colour_of(segment.all_numbers(Tag::segment_colour))};
+    }
+  }
+  return table;
+}
 
 microtome::Attributes attributes_of(const Elements& elements, bool keep_patient) {
   using enum Tag;

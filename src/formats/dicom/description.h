@@ -2,7 +2,7 @@
 #pragma once
 
 #include "formats/dicom/elements.h"
-#include "microtome/attributes.h"
+#include "microtome/scan.h"
 
 namespace microtome::formats::dicom {
 
@@ -10,5 +10,8 @@ namespace microtome::formats::dicom {
 // name and id. Either way they are masked in the descriptions, where operators sometimes type them. What the
 // file lacks has an empty value.
 microtome::Attributes attributes_of(const Elements& elements, bool keep_patient);
+
+// The names and colours of a segmentation's segments, by their numbers. The patient is masked in them too.
+LabelTable segments_of(const Elements& elements);
 
 }  // namespace microtome::formats::dicom

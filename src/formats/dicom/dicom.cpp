@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/heap.h"
+#include "base/label_table.h"
 #include "base/parallel.h"
 #include "formats/dicom/description.h"
 #include "formats/dicom/inflated.h"
@@ -290,6 +291,10 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
   if (sample == Sample::rgb8) return {};
   volume.inverted = first.image->inverted;
   volume.labels = first.image->labels;
+  // A binary segmentation is a mask for each segment, and a label map has the segments' numbers.
+  LabelTable segments = first.image->segments;
+  if (first.segment > 0) segments = {{1, segments[std::llround(first.segment)]}};
+  keep_label_table(volume, std::move(segments));
   if (reader.computed) {
     volume.doubts.emplace_back(scaling.table
                                    ? "a lookup table was applied, so real values are stored"

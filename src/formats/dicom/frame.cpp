@@ -1,5 +1,6 @@
 #include "formats/dicom/frame.h"
 
+#include "formats/dicom/description.h"
 #include "formats/space.h"
 #include "formats/text.h"
 
@@ -60,6 +61,7 @@ Result<Image> image_of(const Elements& elements) {
               .labels = file.has_term(Tag::segmentation_type, "BINARY") ||
                         file.has_term(Tag::segmentation_type, "LABELMAP"),
               .segmentation = !file.text(Tag::segmentation_type).empty() || file.text(Tag::modality) == "SEG",
+              .segments = segments_of(elements),
               .patient = patient_of(file),
               .study = std::hash<std::string_view>()(file.text(Tag::study_uid)),
               .space = std::hash<std::string_view>()(file.text(Tag::frame_of_reference_uid)),

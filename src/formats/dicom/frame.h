@@ -93,6 +93,7 @@ struct Image {
   bool inverted = false;
   bool labels = false;
   bool segmentation = false;  // It may leave out frames that are empty.
+  LabelTable segments{};      // By number.
   std::optional<Padding> padding;
   std::optional<Palette> palette;
 

@@ -171,7 +171,11 @@ enum class Kind : std::uint8_t {
   X(reference_time, 0x0054'1300, text) \
   X(image_index, 0x0054'1330, uint16) \
   X(segmentation_type, 0x0062'0001, text) \
+  X(segments, 0x0062'0002, list) \
+  X(described_segment, 0x0062'0004, uint16) \
+  X(segment_label, 0x0062'0005, text) \
   X(segment_number, 0x0062'000B, uint16) \
+  X(segment_colour, 0x0062'000D, uint16) \
   X(maximum_fraction, 0x0062'000E, uint16) \
   X(uih_tiles, 0x0065'1051, list) \
   X(creator_2001, 0x2001'0010, text) \

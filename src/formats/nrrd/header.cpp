@@ -38,6 +38,7 @@ Result<Header> read_header(const Path& path) {
     if (line.starts_with('#')) continue;
     if (line.find(":=") < line.find(": ")) {
       header.labels |= !fractions && declares_labels(line);
+      if (line.starts_with("Segment")) header.segments.append(line) += '\n';
       if (line.starts_with(kFramesKey)) header.frames = line.substr(kFramesKey.size());
       continue;
     }

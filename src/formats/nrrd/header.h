@@ -21,6 +21,7 @@ struct Header {
   std::vector<std::string> listed_files;  // The lines after "data file: LIST".
   bool labels = false;                    // A key of 3D Slicer's or MITK's says that it is a label map.
   std::string frames;                     // What follows kFramesKey.
+  std::string segments;                   // The lines in which 3D Slicer describes them.
   std::uint64_t end = 0;                  // Where attached data starts.
 
   [[nodiscard]] std::string_view operator[](std::string_view name) const {

@@ -3,6 +3,7 @@
 
 #include "base/json.h"
 #include "formats/frames.h"
+#include "formats/label_tables.h"
 #include "formats/nrrd/header.h"
 #include "formats/space.h"
 #include "formats/spacing.h"
@@ -300,6 +301,9 @@ Result<Reader> open_nrrd(const Opening& opening) {
                       ((channel.size == 3 && is_one_of(channel.kind, "rgb-color|3-color|vector")) ||
                        (channel.size == 4 && channel.kind == "rgba-color"));
   read_values(header, number, colour, reader.volume);
+  const OpenOptions& options = opening.options;
+  keep_label_table(reader.volume,
+                   parse_segments(header.segments, options.channel ? options.channel : options.time));
   if (colour) reader.sample = channel.size == 3 ? Sample::rgb8 : Sample::uint32;
   const std::size_t width = sample_bytes(number);
   const auto dense = [&](const Axis& axis) { return DenseAxis{axis.size, axis.stride * width}; };

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/json.h"
+#include "formats/label_tables.h"
 #include "formats/nrrd/header.h"
 #include "formats/space.h"
 #include "formats/units.h"
@@ -53,7 +54,7 @@ Bytes nrrd_header(const Volume& volume, const Lattice& lattice, Sample sample) {
   // A unit that a user set could hold anything, even a line's end.
   if (const auto unit = value_unit(volume.unit.value_or("")))
     text += fmt::format("sample units: \"{}\"\n", *unit);
-  if (volume.labels) text += fmt::format("{}\n", nrrd::kLabelsLine);
+  if (volume.labels) text += fmt::format("{}\n{}", nrrd::kLabelsLine, segment_lines(volume));
   return Bytes(bytes_of(text + '\n'));
 }
 

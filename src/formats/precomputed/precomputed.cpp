@@ -1,12 +1,37 @@
 // Neuroglancer's precomputed volumes. The file `info` lists their scales, of which the finest is read.
 #include "formats/chunks/axes.h"
+#include "formats/label_tables.h"
 #include "formats/paths.h"
 #include "formats/precomputed/scale.h"
 #include "formats/space.h"
 
 namespace microtome::formats {
 namespace {
+
 constexpr std::size_t kMostScales = 64;
+
+Result<LabelTable> read_segment_properties(const Opening& opening, const Json& key) try {
+  const Path folder = Path(key.get<std::string>()).lexically_normal();
+  if (folder.is_absolute() || folder.native().starts_with("..") || folder.native().contains(':'))
+    return fail(Code::invalid, "they are outside the volume's folder");
+  const Path file = opening.path / folder / "info";
+  if (!chunks::may_exist(file)) return fail(Code::invalid, "their file is missing");
+  opening.watch.add(file);
+  return parse_segment_properties(MT_TRY(chunks::read_metadata(file)));
+} catch (const Json::exception&) {
+  return fail(Code::invalid, "they are not in Neuroglancer's inline form");
+}
+
+// The voxels are worth more than their names, so unusable names give only a doubt.
+Result<> name_segments(const Opening& opening, const Json& key, Volume& volume) {
+  Result<LabelTable> table = read_segment_properties(opening, key);
+  if (!table && table.error().code != Code::invalid) return std::unexpected(table.error());
+  if (!table)
+    volume.doubts.emplace_back("the segment properties cannot be read, so the labels have no names");
+  keep_label_table(volume, std::move(table).value_or(LabelTable()));
+  return {};
+}
+
 }  // namespace
 
 bool is_precomputed(const Path& path) {
@@ -29,6 +54,8 @@ Result<Reader> open_precomputed(const Opening& opening) try {
   Reader reader{{.source = "Neuroglancer precomputed"}, view.array.sample};
   Volume& volume = reader.volume;
   volume.labels = info.value("type", "") == "segmentation";
+  if (volume.labels && info.contains("segment_properties"))
+    MT_TRY(name_segments(opening, info["segment_properties"], volume));
   const chunks::Axes axes(opening, "xyzc", view.array.shape);
   MT_TRY(axes.set_space(opening.path, view, volume));
   if (!axes.moved()) {

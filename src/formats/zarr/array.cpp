@@ -19,22 +19,18 @@ constexpr double kMaxChunksInShard = 0x1p20;
 
 Result<> set_fill(const Json& value, StoredArray& array) {
   const std::string text = value.is_string() ? value.get<std::string>() : "";
-  std::optional<double> fill = value.is_number() ? value.get<double>() : parse_number(text);
+  std::optional<long double> fill =
+      value.is_number() ? value.get<long double>() : std::optional<long double>(parse_number(text));
   if (value.is_null() || value.is_boolean()) fill = value == true ? 1 : 0;
   if (std::uint64_t bits = 0; text.starts_with("0x")) {
     std::from_chars(text.data() + 2, text.data() + text.size(), bits, 16);
     fill = array.sample == Sample::float32 ? std::bit_cast<float>(static_cast<std::uint32_t>(bits))
                                            : std::bit_cast<double>(bits);
   }
-  // As a double, the largest 64-bit integer rounds up to one that its type lacks.
-  const bool is_64 = array.sample == Sample::int64 || array.sample == Sample::uint64;
-  const std::uint64_t largest = array.sample == Sample::int64 ? INT64_MAX : UINT64_MAX;
-  if (is_64 && value.is_number_unsigned() && value.get<std::uint64_t>() <= largest)
-    fill = std::min(value.get<double>(), std::nextafter(static_cast<double>(largest), 0.0));
   const bool fits = fill && visit(array.sample, [&]<class T>(T) {
                       using Limits = std::numeric_limits<T>;
-                      return !Limits::is_integer || (*fill >= static_cast<double>(Limits::min()) &&
-                                                     *fill < static_cast<double>(Limits::max()) + 1);
+                      return !Limits::is_integer || (*fill >= static_cast<long double>(Limits::min()) &&
+                                                     *fill < static_cast<long double>(Limits::max()) + 1);
                     });
   if (!fits) return fail(Code::invalid, "the fill value {:.40} is not valid", dump(value));
   array.fill = *fill;

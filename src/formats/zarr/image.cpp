@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "formats/label_tables.h"
 #include "formats/sample.h"
 #include "formats/space.h"
 
@@ -119,6 +120,7 @@ bool Image::is_label_image() const {
 // whether someone has since edited the standard's numbers.
 Json Image::own_attribute() const {
   Json own = upright_ ? reorder_.apply(scan_.volume) : scan_.volume;
+  if (is_label_image()) own.erase("label_table");  // Other tools edit the standard's.
   own.update({{"format", 1}, {"placed", placement(0)}});
   return own;
 }
@@ -134,7 +136,10 @@ Json Image::attributes_v2() const {
   image["version"] = "0.4";
   Json attributes({{"multiscales", Json::array({image})}, {"microtome", own_attribute()}});
   if (scan_.volume.channels > 1) attributes["omero"] = omero();
-  if (is_label_image()) attributes["image-label"] = {{"version", "0.4"}};
+  if (is_label_image()) {
+    attributes["image-label"] = image_label(scan_.volume.label_table);
+    attributes["image-label"]["version"] = "0.4";
+  }
   return attributes;
 }
 
@@ -157,7 +162,7 @@ Json Image::group_v3() const {
     arrays[std::to_string(level)] = array_v3(level);
   Json ome({{"version", "0.5"}, {"multiscales", Json::array({multiscale()})}});
   if (scan_.volume.channels > 1) ome["omero"] = omero();
-  if (is_label_image()) ome["image-label"] = Json::object();
+  if (is_label_image()) ome["image-label"] = image_label(scan_.volume.label_table);
   return {{"zarr_format", 3},
           {"node_type", "group"},
           {"attributes", {{"ome", ome}, {"microtome", own_attribute()}}},
@@ -235,7 +240,8 @@ Result<Bytes> Image::encode_chunk(const Piece& piece, const Dims& at) const {
   const std::size_t width = value_bytes();
   const auto copy = width == 1   ? copy_row<std::uint8_t>
                     : width == 2 ? copy_row<std::uint16_t>
-                                 : copy_row<std::uint32_t>;
+                    : width == 4 ? copy_row<std::uint32_t>
+                                 : copy_row<std::uint64_t>;
   std::vector<std::byte> chunk(channels * width * Box{{}, chunk_}.voxels());
   const auto side = [&](std::size_t i) { return std::min(chunk_[i], piece.box.size[i] - at[i]); };
   for (std::size_t channel = 0; channel < channels; ++channel) {

@@ -1,9 +1,12 @@
 // OME-Zarr 0.1 to 0.6, and bare Zarr arrays: which array is the image, and what its axes mean.
+#include <fmt/ranges.h>
+
 #include <map>
 
 #include "formats/chunks/axes.h"
 #include "formats/exported_values.h"
 #include "formats/frames.h"
+#include "formats/label_tables.h"
 #include "formats/paths.h"
 #include "formats/text.h"
 #include "formats/zarr/metadata.h"
@@ -71,11 +74,25 @@ Result<std::vector<Result<Array>>> sort_levels(const Path& folder, Json& image, 
   return arrays;
 }
 
+// The label images that a group lists, as in "nuclei", "cells". Empty if there are none.
+Result<std::string> listed_labels(const Path& group) {
+  constexpr std::size_t kMostNamed = 20;
+  std::vector<std::string> names;
+  for (const Json listed = MT_TRY(attributes_of(group)).value("labels", Json()); const Json& name : listed) {
+    if (!listed.is_array() || !name.is_string()) continue;
+    names.push_back(names.size() < kMostNamed ? dump(name.get<std::string>().substr(0, 100)) : "and more");
+    if (names.size() > kMostNamed) break;
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
 Result<Array> finest_array(const Path& folder, const Json& image, Watch& watch) {
   if (image.empty()) {
     const bool is_array =
         has(folder, ".zarray") ||
         zarr::read_metadata(folder / "zarr.json").value_or(Json::object()).contains("shape");
+    if (const std::string names = is_array ? "" : MT_TRY(listed_labels(folder)); !names.empty())
+      return refuse(folder, "is a group of label images: name the folder of one, of {}", names);
     if (!is_array)
       return refuse(folder, "is a Zarr group with no \"multiscales\": name an image or array in it");
   }
@@ -209,6 +226,13 @@ Result<Reader> open_image(const Opening& opening, const Path& folder) {
   if (!own) MT_TRY(check_no_scaling_lost(array.folder, attributes, of_array));
   if (!volume.affine && !image.empty()) zarr::read_orientation(opening, axes, view, forwards, volume);
   MT_TRY(zarr::read_values(array, of_array, volume));
+  keep_label_table(volume, parse_image_label(parent.attributes.value("image-label", Json())));
+  if (const std::string names = image.empty() ? "" : MT_TRY(listed_labels(folder / "labels"));
+      !names.empty()) {
+    volume.doubts.push_back(fmt::format(
+        "its labels {} are scans of their own: ingest each from its folder labels/NAME, or import the image",
+        names));
+  }
 
   const bool colour = own && own->type == VoxelType::rgb8 && array.sample == Sample::uint8 &&
                       named.size('c') == 3 && !opening.options.channel;

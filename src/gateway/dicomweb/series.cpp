@@ -172,6 +172,10 @@ std::string Series::study_url(std::string_view site) const {
 }
 
 Result<> Series::check_size() const {
+  if (scan_->volume.type == VoxelType::uint64)
+    return fail(Code::invalid,
+                "{} has labels of 64 bits, which DICOM cannot hold; use the viewer, or OME-Zarr",
+                dump(scan_->name));
   const Dims& dims = scan_->volume.dims;
   if (std::ranges::max(dims) <= UINT16_MAX && std::uint64_t{dims[0]} * dims[1] <= kMostPixels) return {};
   return fail(

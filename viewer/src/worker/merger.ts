@@ -36,6 +36,7 @@ export const ARRAYS = {
   float32: Float32Array,
   rgb8: Uint8Array,
   uint32: Uint32Array,
+  uint64: Uint32Array,
 };
 export const BLANK_BYTE = 0xa5;
 const NO_SUCH_CALL = 52; // WASI's ENOSYS. The module makes system calls only to report that it is aborting.

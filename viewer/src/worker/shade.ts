@@ -1,6 +1,7 @@
 // Window and level: turns full-depth pixels into screen colours.
 
-import type { Curve, Scan } from "../api";
+import { hasOwnColours, type Curve, type Scan } from "../api";
+import { storedAt } from "../label_ids";
 import type { Greys } from "../messages";
 import { overlayColours } from "../palette";
 import { clamp } from "../vector";
@@ -16,22 +17,24 @@ function opaqueGrey(level: number): number {
 export function tint(
   scan: Scan,
   { pixels, inside, width, height }: Slice,
-  { opacity, heat }: Greys,
+  { opacity, heat }: Pick<Greys, "opacity" | "heat">,
   out: Uint32Array,
 ): void {
   const colourOf = overlayColours(scan, heat);
   const share = Math.round(opacity * 256);
   // Red and blue are mixed in one multiplication, and green in another.
-  let [last, redBlue, green, kept] = [NaN, 0, 0, 256];
+  let [low, high, redBlue, green, kept] = [NaN, NaN, 0, 0, 256];
+  const wide = scan.type === "uint64" ? 1 : 0;
   for (let row = 0; row < height; row++) {
     for (
       let i = row * width + (inside[2 * row] ?? 0), end = row * width + (inside[2 * row + 1] ?? 0);
       i < end;
       i++
     ) {
-      if (pixels[i] !== last) {
-        last = pixels[i] ?? 0;
-        const colour = colourOf(last);
+      if (pixels[i << wide] !== low || pixels[(i << wide) + wide] !== high) {
+        low = pixels[i << wide] ?? 0;
+        high = pixels[(i << wide) + wide] ?? 0;
+        const colour = colourOf(storedAt(scan, pixels, i));
         kept = colour === null ? 256 : 256 - share;
         redBlue = ((colour ?? 0) & 0xff00ff) * share;
         green = ((colour ?? 0) & 0xff00) * share;
@@ -86,7 +89,12 @@ export class Shader {
   }
 
   /** Pixels outside the scan are black whatever the window, so that they never look like tissue. */
-  shade(scan: Scan, { pixels, inside, width, height }: Slice, out: Uint32Array): void {
+  shade(scan: Scan, slice: Slice, out: Uint32Array): void {
+    if (hasOwnColours(scan)) {
+      tint(scan, slice, { opacity: 1, heat: null }, out.fill(BLACK));
+      return;
+    }
+    const { pixels, inside, width, height } = slice;
     const bits = pixels instanceof Int16Array ? new Uint16Array(pixels.buffer, pixels.byteOffset) : pixels;
     for (let row = 0; row < height; row++) {
       const [first, end] = [inside[2 * row] ?? 0, inside[2 * row + 1] ?? 0];
