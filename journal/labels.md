@@ -15,6 +15,19 @@ The options that were turned down were judged by reading, and were not built.
 
 `uint64` is only for ids. It has no blending, slab, scaling or sum, so no arithmetic kernel needed a 64-bit form.
 
+We had searched for the constant 3, and missed a list of three channels in the painter for processors without AVX-512 VBMI. All system tests
+passed on our machine. The test of pieces on every instruction set crashed.
+
+## What it costs
+
+The same 2,766 labels in 500 × 500 × 190 voxels, from Python, on three nodes that shared three cores of a busy machine. Three runs of each, by turns.
+
+| | `uint32` | `uint64` |
+|---|---|---|
+| Ingest | 0.20 to 0.70 s | 0.72 to 0.75 s |
+| An oblique 1024² slice, median of 40 | 3.0 to 3.7 ms | 4.8 to 6.4 ms |
+| Statistics of every label | 0.25 to 0.32 s | 0.35 to 0.44 s |
+
 ## Where a double would have rounded an id
 
 | Place | Now |
