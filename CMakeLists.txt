@@ -12,7 +12,7 @@ include(cmake/modules.cmake)
 
 # Each module uses only those before it.
 foreach(module base reference geometry render wire flow store catalog ops client node control access audit cluster formats import backup
-               gateway bench cli receiver)
+               signon gateway bench cli receiver)
   add_subdirectory(src/${module})
 endforeach()
 

@@ -1,6 +1,7 @@
 """Oblique slices, slabs and boxes of huge 3-D scans on a Microtome cluster, as NumPy arrays."""
 
 from microtome._client import Client, connect
+from microtome._login import login, logout
 from microtome._scan import Scan
 from microtome._types import ArrayOptions, ChannelInfo, DraftInfo, FileOptions, Label, Plane, ScanInfo, Slice
 from microtome.errors import (
@@ -44,4 +45,6 @@ __all__ = [
     "SupersededError",
     "UnavailableError",
     "connect",
+    "login",
+    "logout",
 ]

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxRightsBytes = 2048;  // As JSON. A whole token has at 
 
 Result<wire::Scope> parse_scope(const std::string& text) {
   const std::size_t colon = text.find(':');
-  return wire::Scope{MT_TRY(parse_role(text.substr(0, colon))),
+  return wire::Scope{names_sign_on(text) ? wire::Role::metrics : MT_TRY(parse_role(text.substr(0, colon))),
                      colon == std::string::npos ? "" : text.substr(colon + 1)};
 }
 
@@ -27,6 +27,8 @@ Result<> check_size(const Json& rights) {
 }
 
 }  // namespace
+
+bool names_sign_on(std::string_view grant) { return grant.substr(0, grant.find(':')) == kSignOn; }
 
 std::string scope_text(std::string_view role, std::string_view prefix) {
   return prefix.empty() ? std::string(role) : fmt::format("{}:{}", role, prefix);
@@ -66,7 +68,8 @@ Result<> set_rights(Grant& token, const std::vector<std::string>& scopes,
   const wire::Scope everything{wire::Role::admin, ""};
   const bool manages = std::ranges::count(own, everything) > 0;
   if (manages) own = {everything};
-  const bool plain = manages || (groups.empty() && own.size() == 1 && own[0].role != wire::Role::add);
+  const bool plain = manages || (groups.empty() && own.size() == 1 && own[0].role != wire::Role::add &&
+                                 !names_sign_on(scopes[0]));
   token.role = plain ? name_of(own[0].role) : "";
   token.prefix = plain ? own[0].prefix : "";
   token.scopes = plain ? std::vector<std::string>() : scopes;

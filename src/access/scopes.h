@@ -15,6 +15,10 @@ struct Group {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Group, name, grants, stamp_ms)
 
+// The grant `sign-on` or `sign-on:GROUP` lets a gateway begin sessions. On scans it is the role metrics.
+inline constexpr std::string_view kSignOn = "sign-on";
+bool names_sign_on(std::string_view grant);
+
 std::string scope_text(std::string_view role, std::string_view prefix);
 
 // Fails as `invalid` if the name or a grant is not fit for a token or a group.

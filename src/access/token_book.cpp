@@ -12,6 +12,8 @@ namespace microtome::access {
 // A node whose clock is behind still accepts an expired token, so it stays listed for a while.
 constexpr std::int64_t kKeepExpiredS = 7LL * 24 * 3600;
 
+constexpr std::int64_t kKeepSessionS = 3600;  // They are many, and nodes exchange whole books.
+
 constexpr const char* kNote = "tokens";
 
 // None shows a scan or its name, or lets a token make a change that outlasts the news that it was revoked.
@@ -108,7 +110,15 @@ bool TokenBook::lists(const std::string& id) const {
 bool TokenBook::revoked(const std::string& id) const {
   const std::scoped_lock lock(mutex_);
   const auto known = grants_.find(id);
-  return known != grants_.end() && known->second.revoked;
+  if (known == grants_.end()) return false;
+  const auto gateway = known->second.is_session() ? grants_.find(known->second.begun_by) : grants_.end();
+  return known->second.revoked || (gateway != grants_.end() && gateway->second.revoked);
+}
+
+std::optional<Grant> TokenBook::find(const std::string& id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto known = grants_.find(id);
+  return known == grants_.end() ? std::nullopt : std::optional(known->second);
 }
 
 Result<> TokenBook::merge(const std::vector<Grant>& grants, const std::vector<Group>& groups) {
@@ -147,11 +157,14 @@ Result<> TokenBook::revoke(const std::vector<Grant>& revoked) {
 }
 
 // This clock may be wrong, and a revocation that it dropped would be gone when it is put right. So those go
-// only to make room for a new token, the oldest first.
+// only to make room for a new token, the oldest first. A session's is not worth its room.
 void TokenBook::forget_expired() {
   const std::int64_t long_ago = unix_s() - kKeepExpiredS;
-  std::erase_if(grants_,
-                [&](const auto& entry) { return entry.second.expired(long_ago) && !entry.second.revoked; });
+  const std::int64_t sessions_end = unix_s() - kKeepSessionS;
+  std::erase_if(grants_, [&](const auto& entry) {
+    const Grant& grant = entry.second;
+    return grant.is_session() ? grant.expired(sessions_end) : grant.expired(long_ago) && !grant.revoked;
+  });
   if (grants_.size() < kMaxGrants) return;
   std::set<std::pair<std::int64_t, std::string>> expired;
   for (const auto& [id, grant] : grants_) {

@@ -52,7 +52,9 @@ class TokenBook {
   // A token that the book has not heard of is entered, so that one which is in use can always be revoked.
   Result<wire::Principal> authenticate(const std::string& token);
 
+  // A session also counts if the token that began it is.
   [[nodiscard]] bool revoked(const std::string& id) const;
+  [[nodiscard]] std::optional<Grant> find(const std::string& id) const;
 
   // Never waits for the disk. The next merge saves them.
   void absorb(const std::vector<Grant>& grants, const std::vector<Group>& groups = {});

@@ -38,6 +38,7 @@ void to_json(Json& out, const Grant& grant) {
          {"expires_unix_s", grant.expires_unix_s},
          {"revoked", grant.revoked}};
   if (!grant.plain()) out.update({{"grants", grant.scopes}, {"groups", grant.groups}});
+  if (grant.is_session()) out["begun_by"] = grant.begun_by;
 }
 
 void from_json(const Json& in, Grant& grant) {
@@ -48,7 +49,8 @@ void from_json(const Json& in, Grant& grant) {
            .expires_unix_s = in.at("expires_unix_s"),
            .revoked = in.at("revoked"),
            .scopes = in.value("grants", Texts()),
-           .groups = in.value("groups", Texts())};
+           .groups = in.value("groups", Texts()),
+           .begun_by = in.value("begun_by", "")};
 }
 
 Grant new_grant(const std::string& name, const std::string& role) {
@@ -76,6 +78,7 @@ std::string sign_token(const Grant& grant, const std::string& key) {
   }
   if (grant.expires_unix_s != 0) token.add_claim("exp", grant.expires_unix_s);
   if (grant.linked_version != 0) token.add_claim("link", grant.linked_version);
+  if (grant.is_session()) token.add_claim("begun_by", grant.begun_by);
   return token.signature();
 }
 
@@ -94,7 +97,8 @@ Result<Grant> read_token(const std::string& token, const std::string& key) {
                .expires_unix_s = claims.value("exp", std::int64_t{0}),
                .linked_version = claims.value("link", std::uint64_t{0}),
                .scopes = claims.value("grants", Texts()),
-               .groups = claims.value("groups", Texts())};
+               .groups = claims.value("groups", Texts()),
+               .begun_by = claims.value("begun_by", "")};
 }
 
 std::string sign_notice(const Grant& grant, const std::string& key) {

@@ -24,9 +24,11 @@ struct Grant {
   // The other form, in which `role` and `prefix` are empty. See scopes.h.
   std::vector<std::string> scopes{};
   std::vector<std::string> groups{};
+  std::string begun_by{};  // Of a session: the id of the gateway's token, with which it is revoked.
 
   bool operator==(const Grant&) const = default;
   [[nodiscard]] bool plain() const { return scopes.empty() && groups.empty(); }
+  [[nodiscard]] bool is_session() const { return !begun_by.empty(); }
   [[nodiscard]] bool manages() const { return role == "admin" && prefix.empty(); }
   [[nodiscard]] bool expired(std::int64_t now_unix_s) const {
     return expires_unix_s != 0 && now_unix_s >= expires_unix_s;

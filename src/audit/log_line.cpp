@@ -58,6 +58,8 @@ std::optional<std::string> read_deed(std::string_view deed, Event& event) {
     return std::nullopt;
   };
   if (deed == "listed the scans") return set("listed", "");
+  if (skip(deed, "signed on")) return set("signed-on", deed);
+  if (deed == "signed out") return set("signed-out", "");
   if (deed.ends_with(" the audit trail")) return set("audited", deed);
   if (skip(deed, "was refused")) {
     std::string_view rest = deed;

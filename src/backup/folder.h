@@ -49,9 +49,10 @@ struct Origin {
   FormerImports former_imports{};
   std::set<std::string> former_pseudonym_keys{};
   std::map<std::string, std::string> revocations{};  // By a token's id, the notice that revokes it.
+  std::map<std::string, Json> groups{};              // By name, as the cluster sealed them.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Origin, cluster_id, pseudonym_key, former_imports,
-                                                former_pseudonym_keys, revocations)
+                                                former_pseudonym_keys, revocations, groups)
 
 // It holds a lock, which keeps other commands from writing the backup, or from reading one that is written.
 class Folder {

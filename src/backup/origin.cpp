@@ -66,6 +66,9 @@ Result<> update_revocations(const Job& job, Origin& origin) {
   const auto reply = job.directory.call("token.revocations", Json::object());
   origin.revocations.merge(
       MT_TRY(decode<decltype(origin.revocations)>(MT_TRY(reply).value("notices", Json()))));
+  for (const auto& [name, group] :
+       MT_TRY(decode<decltype(origin.groups)>(reply->value("groups", Json::object()))))
+    origin.groups[name] = group;
   return {};
 }
 
@@ -121,6 +124,7 @@ Result<> claim_folder(const Job& job, bool adopt) {
   }
   MT_TRY(mark_all_foreign(job.folder));
   origin.revocations.clear();  // Other keys signed those tokens.
+  origin.groups.clear();
   return job.folder.write(origin);
 }
 
@@ -169,6 +173,16 @@ Result<> restore_revocations(const Job& job) {
   Json notices = Json::array();
   for (const auto& [id, notice] : saved) notices.push_back(notice);
   MT_TRY(job.directory.call("token.notify", {{"notices", notices}}));
+  return {};
+}
+
+Result<> restore_groups(const Job& job) {
+  const auto saved = MT_TRY(job.folder.origin()).groups;
+  if (saved.empty()) return {};
+  if (!MT_TRY(is_of_this_cluster(job)))
+    return fail(Code::conflict, "they are another cluster's; {} lists them",
+                job.folder.origin_file().string());
+  MT_TRY(job.directory.call("token.notify", {{"notices", Json::array()}, {"groups", saved}}));
   return {};
 }
 

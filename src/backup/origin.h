@@ -1,5 +1,5 @@
 // What a backup keeps of the cluster itself: which one it is, the key of its patients' pseudonyms, its
-// revoked tokens, and what `import` must not store again.
+// revoked tokens, its groups, and what `import` must not store again.
 #pragma once
 
 #include "backup/job.h"
@@ -23,6 +23,9 @@ Result<> restore_origin(const Job& job);
 
 // A cluster that was founded again with the same keys would take the tokens that the lost one had revoked.
 Result<> restore_revocations(const Job& job);
+
+// Only the keys that sealed them take them, since the same name may mean other people in another cluster.
+Result<> restore_groups(const Job& job);
 
 // Makes the removals of imported scans last in a new cluster.
 Result<> restore_former_imports(const Job& job);

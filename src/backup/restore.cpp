@@ -205,6 +205,8 @@ Result<Outcome> restore_name(const RestoreOptions& options, const Copies& copies
 Result<> restore(const Job& job, const RestoreOptions& options) {
   if (const Result<> told = restore_revocations(job); !told)
     job.warn("if the cluster was founded again, revoked tokens may work: " + told.error().message);
+  if (const Result<> told = options.names.empty() ? restore_groups(job) : Result<>(); !told)
+    job.warn("the groups were not restored: " + told.error().message);
   // The scans matter more than the key, so a key that cannot be restored stops nothing.
   if (const Result<> keyed = restore_origin(job); !keyed)
     job.warn("patients' new scans may not get the pseudonyms of their restored ones: " +

@@ -14,6 +14,7 @@ struct Arguments {
   std::string cert;
   std::string key;
   std::vector<std::string> origins;
+  std::string provider;
   std::string neuroglancer = gateway::kNoNeuroglancer;
   std::size_t memory_mb =
       std::min<std::size_t>(gateway::GatewayOptions().memory_bytes, usable_memory_bytes() / 2) / kMiB;
@@ -26,7 +27,8 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
                                         .key_file = arguments.key,
                                         .memory_bytes = arguments.memory_mb * kMiB,
                                         .allowed_origins = arguments.origins,
-                                        .neuroglancer = arguments.neuroglancer};
+                                        .neuroglancer = arguments.neuroglancer,
+                                        .provider_file = arguments.provider};
   // Renewal tools send SIGHUP. The gateway needs no signal, since it reads the files for each connection.
   (void)std::signal(SIGHUP, SIG_IGN);
   for (const int signal : {SIGINT, SIGTERM}) (void)std::signal(signal, [](int) { std::_Exit(0); });
@@ -47,6 +49,8 @@ Action declare(CLI::App& app) {
                  "A site whose pages may read OME-Zarr and DICOMweb; may be repeated");
   app.add_option("--neuroglancer", arguments->neuroglancer, "The Neuroglancer page that links open, or none")
       ->capture_default_str();
+  app.add_option("--provider", arguments->provider, "A file that describes an OpenID provider, for sign-on")
+      ->check(CLI::ExistingFile);
   return [arguments](const Globals& globals) { return run(*arguments, globals); };
 }
 

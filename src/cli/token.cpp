@@ -42,7 +42,12 @@ std::string table(const std::vector<access::Grant>& grants) {
         grant.expires_unix_s == 0 ? "never" : fmt::format("{:%FT%TZ}", fmt::gmtime(grant.expires_unix_s));
     std::vector<std::string> rights = access::scopes_of(grant);
     for (const std::string& group : grant.groups) rights.push_back("group:" + group);
-    text += "\n" + fmt::format(kRow, grant.id, grant.revoked ? "revoked" : state, expires, grant.name,
+    if (grant.is_session()) rights.emplace_back("(session)");
+    const auto ends_it = [&](const access::Grant& other) {
+      return other.id == grant.begun_by && other.revoked;
+    };
+    const bool revoked = grant.revoked || (grant.is_session() && std::ranges::any_of(grants, ends_it));
+    text += "\n" + fmt::format(kRow, grant.id, revoked ? "revoked" : state, expires, grant.name,
                                fmt::join(rights, " "));
   }
   return text;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/sessions.h"
+#include "catalog/record.h"
 #include "cluster/call_all.h"
 #include "wire/audit.h"
 
@@ -62,11 +64,12 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
               {"token", access::sign_token(link, key)}};
 }
 
-// For a backup, which any reader may make. So the notices do not say whose the tokens were.
+// For a backup, which any reader may make. So the notices do not say whose the tokens were. Sessions are left
+// out, since they are many and soon expire.
 Json notices_of(const std::vector<access::Grant>& grants, const std::string& key) {
   Json notices = Json::object();
   for (const access::Grant& grant : grants) {
-    if (!grant.revoked) continue;
+    if (!grant.revoked || grant.is_session()) continue;
     notices[grant.id] = access::sign_notice({.id = grant.id,
                                              .name = "(from a backup)",
                                              .role = grant.role,
@@ -76,12 +79,26 @@ Json notices_of(const std::vector<access::Grant>& grants, const std::string& key
   return notices;
 }
 
+// A group as a backup keeps it. The seal stops whoever can write that folder from giving out grants.
+std::string seal_of(const access::Group& group, const std::string& key) {
+  return catalog::keyed_hash(key, "group " + dump(group));
+}
+
+// Only for a token that sees every name, since a prefix may name a project or a patient.
+Json sealed_groups(const wire::Principal& who, const std::vector<access::Group>& groups,
+                   const std::string& key) {
+  Json sealed = Json::object();
+  if (!who.has_role(wire::Role::read, "")) return sealed;
+  for (const access::Group& group : groups) (sealed[group.name] = group)["seal"] = seal_of(group, key);
+  return sealed;
+}
+
 }  // namespace
 
 void TokenService::install(wire::Router& router) {
   using wire::Lane, wire::Message, wire::Principal, wire::Role;
-  const auto for_admins = [&](const char* method, auto handle) {
-    router.on(method, Role::admin, Lane::control,
+  const auto in_company = [&](Role role, const char* method, auto handle) {
+    router.on(method, role, Lane::control,
               [this, handle](const Principal& who, const Message& request) -> Result<Message> {
                 // A node that is cut off would carry a revoked admin's changes back to the others.
                 if (!catch_up()) return fail(Code::unavailable, "no second node answers");
@@ -89,6 +106,11 @@ void TokenService::install(wire::Router& router) {
                 return Message{MT_TRY(handle(who, request.fields))};
               });
   };
+  const auto for_admins = std::bind_front(in_company, Role::admin);
+  in_company(Role::metrics, "session.begin",
+             [this](const Principal& who, const Json& fields) { return begin_session(who, fields); });
+  in_company(Role::metrics, "session.end",
+             [this](const Principal& who, const Json&) { return end_session(who); });
   for_admins("token.create",
              [this](const Principal& who, const Json& fields) { return create(who, fields); });
   for_admins("token.revoke",
@@ -107,20 +129,17 @@ void TokenService::install(wire::Router& router) {
             });
   router.on("token.scope", Role::read, Lane::quick,
             [](const Principal& who, const Message&) { return Message{storing_prefixes(who)}; });
-  router.on("token.revocations", Role::read, Lane::bulk, [this](const Principal&, const Message&) {
-    return Message{{{"notices", notices_of(book_.grants(), config_.token_key)}}};
+  router.on("token.revocations", Role::read, Lane::bulk, [this](const Principal& who, const Message&) {
+    return Message{{{"notices", notices_of(book_.grants(), config_.token_key)},
+                    {"groups", sealed_groups(who, book_.groups(), config_.token_key)}}};
   });
   // A gateway asks this before it shows its own metrics.
   router.on("token.scrape", Role::metrics, Lane::quick,
             [](const Principal&, const Message&) -> Result<Message> { return Message{}; });
   // A notice shows that two nodes have its revocation, so a node that is cut off may take it.
   router.on("token.notify", Role::admin, Lane::bulk,
-            [this](const Principal&, const Message& request) -> Result<Message> {
-              std::vector<access::Grant> grants;
-              for (const Json& notice : request.fields.at("notices")) {
-                grants.push_back(MT_TRY(access::read_notice(notice, config_.token_key)));
-              }
-              MT_TRY(book_.merge(grants));
+            [this](const Principal& who, const Message& request) -> Result<Message> {
+              MT_TRY(take_notices(who, request.fields));
               return Message{};
             });
   router.on("token.decide", Role::node, Lane::bulk,
@@ -159,11 +178,56 @@ Result<Json> TokenService::create(const wire::Principal& who, const Json& fields
   MT_TRY(access::check_name("token", grant.name));
   if (!grant.plain()) MT_TRY(check_level());
   for (const std::string& group : groups) MT_TRY(check_exists(book_, group));
+  return issue(who, grant, fmt::format("created the token {}", dump(grant)));
+}
+
+// It is logged as the person's own deed.
+Result<Json> TokenService::begin_session(const wire::Principal& who, const Json& fields) {
+  const access::Grant maker = book_.find(who.token_id).value_or(access::Grant());
+  MT_TRY(access::check_signs_on(maker));
+  const access::SessionOrder order = fields;
+  const access::Grant session =
+      MT_TRY(access::new_session(maker, order, standing_groups(book_), book_.grants(), book_.unix_s()));
+  wire::Principal person = who;
+  person.name = session.name;
+  person.token_id = session.id;
+  return issue(person, session,
+               fmt::format("signed on as the subject {} in the groups {} through {}", dump(order.subject),
+                           dump(session.groups), dump(maker.name)));
+}
+
+// The other nodes hear of it as they compare books.
+Result<Json> TokenService::end_session(const wire::Principal& who) {
+  access::Grant session = book_.find(who.token_id).value_or(access::Grant());
+  if (!session.is_session()) return Json{{"ended", false}};
+  session.revoked = true;
+  wire::audit_change(who, "signed out");
+  MT_TRY(record({session}));
+  return Json{{"ended", true}};
+}
+
+// A restore also brings groups, of which the later value wins as ever.
+Result<> TokenService::take_notices(const wire::Principal& who, const Json& fields) {
+  std::vector<access::Grant> grants;
+  for (const Json& notice : fields.at("notices"))
+    grants.push_back(MT_TRY(access::read_notice(notice, config_.token_key)));
+  std::vector<access::Group> groups;
+  for (const Json& sealed : fields.value("groups", Json())) {
+    if (sealed.at("seal") != seal_of(groups.emplace_back(sealed), config_.token_key))
+      return fail(Code::invalid, "the group {} is not as this cluster saved it", dump(groups.back().name));
+  }
+  if (!groups.empty())
+    MT_TRY(wire::audit_or_refuse(who, fmt::format("restored {} groups, unless set since", groups.size())));
+  return book_.merge(grants, groups);
+}
+
+Result<Json> TokenService::issue(const wire::Principal& who, const access::Grant& grant,
+                                 const std::string& deed) {
   MT_TRY(check_room());
   if (book_.grants().size() >= access::TokenBook::kMaxGrants) {
     return fail(Code::invalid, "the cluster has its limit of {} tokens", access::TokenBook::kMaxGrants);
   }
-  MT_TRY(wire::audit_or_refuse(who, fmt::format("created the token {}", dump(grant))));
+  MT_TRY(wire::audit_or_refuse(who, deed));
   MT_TRY(record({grant}));
   Json answer = grant;
   answer["token"] = access::sign_token(grant, config_.token_key);
@@ -175,6 +239,8 @@ Result<Json> TokenService::set_group(const wire::Principal& who, const Json& fie
   access::Group group{fields.at("name"), fields.at("grants"), agreed_ms_()};
   MT_TRY(access::check_name("group", group.name));
   MT_TRY(access::check_scopes(group.grants));
+  if (std::ranges::any_of(group.grants, access::names_sign_on))
+    return fail(Code::invalid, "give {} to a token, and not to a group", access::kSignOn);
   MT_TRY(check_level());
   const std::vector<access::Group> groups = book_.groups();
   if (const auto known = std::ranges::find(groups, group.name, &access::Group::name); known != groups.end()) {

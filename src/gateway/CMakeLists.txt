@@ -1,5 +1,5 @@
 find_package(Boost 1.81 CONFIG REQUIRED COMPONENTS url)
-microtome_module(gateway mt_base mt_client mt_formats mt_wire Boost::url OpenSSL::SSL)
+microtome_module(gateway mt_base mt_client mt_formats mt_signon mt_wire Boost::url OpenSSL::SSL)
 
 # The viewer is compiled into the program, so a gateway needs no files beside it.
 set(out ${CMAKE_CURRENT_BINARY_DIR})

@@ -5,6 +5,7 @@
 #include "gateway/asset_reply.h"
 #include "gateway/dicomweb/routes.h"
 #include "gateway/scan_routes.h"
+#include "gateway/sign_on.h"
 #include "gateway/slice_route.h"
 #include "gateway/voxels.h"
 
@@ -37,6 +38,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/scans/{name}", describe_scan},
     {"/v1/scans", list_scans},
     {"/v1/token", accept_token},
+    {"/v1/sign-out", sign_out},
     {"/dicom-web/*", dicomweb::answer},
 });
 

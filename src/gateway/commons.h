@@ -13,6 +13,8 @@
 
 namespace microtome::gateway {
 
+struct SignOn;
+
 struct Commons {
   // Network threads never block, and do no work that grows with a slice's size but to send it.
   Pool& encoders(Weight weight) { return weight == Weight::light ? light_encoders : heavy_encoders; }
@@ -20,7 +22,8 @@ struct Commons {
   Cluster& cluster;
   Budget budget;
   Origins origins;
-  std::string neuroglancer;  // As in LinkSites.
+  std::string neuroglancer;   // As in LinkSites.
+  SignOn* sign_on = nullptr;  // Null without a provider.
   Visitors visitors{cluster};
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};

@@ -15,6 +15,7 @@
 #include "gateway/http.h"
 #include "gateway/meters.h"
 #include "gateway/origins.h"
+#include "gateway/sign_on.h"
 #include "ops/image_pool.h"
 #include "wire/socket.h"
 
@@ -81,6 +82,8 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   limit_arenas(network_threads());
   limit_arena_slack();  // Otherwise the heap keeps the memory of slices that have left the budget.
   Origins origins = MT_TRY(origins_of(options));
+  std::unique_ptr<SignOn> sign_on;
+  if (!options.provider_file.empty()) sign_on = MT_TRY(SignOn::load(options.provider_file, options.cluster));
   std::optional<Certificate> tls;
   if (!options.cert_file.empty()) MT_TRY(tls.emplace(options.cert_file, options.key_file).load());
   const auto listener = wire::listen_on(options.listen, tls.has_value());
@@ -96,7 +99,7 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   const auto images = ops::ImagePool::join();
   images->limit_spare(spare_bytes);
   Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes)), std::move(origins),
-                  options.neuroglancer};
+                  options.neuroglancer, sign_on.get()};
   const std::string host = options.listen.substr(0, options.listen.rfind(':'));
   listening(fmt::format("{}://{}:{}/", tls ? "https" : "http", host, wire::local_port(*listener)));
   accept_forever(acceptor, tls, commons);

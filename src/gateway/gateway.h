@@ -12,7 +12,7 @@
 namespace microtome::gateway {
 
 struct GatewayOptions {
-  ClientConfig cluster;  // Its token is never used: every caller brings their own.
+  ClientConfig cluster;  // Its token only begins sessions: every caller brings their own.
   std::string listen;    // host:port. Port 0 takes a free one.
   // With a certificate it speaks only TLS, and each connection gets what the two PEM files then hold.
   // Without one it listens only on loopback.
@@ -21,6 +21,7 @@ struct GatewayOptions {
   std::size_t memory_bytes = 4096 * kMiB;      // For slices being merged or sent.
   std::vector<std::string> allowed_origins;    // Sites whose pages may read OME-Zarr and DICOMweb.
   std::string neuroglancer = kNoNeuroglancer;  // As in LinkSites. Its site may read links.
+  std::string provider_file{};                 // Describes an OpenID provider. Without one nobody signs on.
 };
 
 // Serves until the process ends, and returns only if it cannot start. A gateway holds nothing worth

@@ -21,6 +21,7 @@
 #include "gateway/dicomweb/routes.h"
 #include "gateway/meters.h"
 #include "gateway/origins.h"
+#include "gateway/sign_on.h"
 #include "gateway/voxels.h"
 #include "gateway/websocket.h"
 #include "wire/socket.h"
@@ -54,7 +55,7 @@ constexpr std::string_view kEnclosingHead =
 constexpr std::size_t kPulseBytes = 256;
 
 // No cache may keep an answer, since the next may be of a newer version. No other site may read an answer,
-// unless it is allowed OME-Zarr and DICOMweb.
+// unless it is allowed those that `is_shared` names.
 constexpr std::array<std::pair<const char*, const char*>, 6> kGuards{{
     {"Cache-Control", "no-store"},
     {"Cross-Origin-Opener-Policy", "same-origin"},
@@ -84,7 +85,7 @@ void normalise(HttpRequest& request) {
 
 // Whether the pages of allowed sites may read it.
 bool is_shared(const std::vector<std::string>& path) {
-  return names_zarr(path) || dicomweb::is_named_by(path);
+  return names_zarr(path) || dicomweb::is_named_by(path) || names_sign_on(path);
 }
 
 // Browsers let any page open a WebSocket, and say whose page it is. Other clients send no Origin.
@@ -149,6 +150,7 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
   request->resumes = !range.empty() && !boost::istarts_with(range, "bytes=0-");
   if (request->path == std::vector<std::string>{"metrics"})
     co_return co_await answer_metrics(*std::move(request), *guest, *commons);
+  if (names_sign_on(request->path)) co_return co_await answer_sign_on(*std::move(request), *guest, *commons);
   if (auto reply = answer_locally(*request)) co_return *std::move(reply);
   co_return co_await answer_from_cluster(*std::move(request), *guest, *commons);
 }

@@ -639,3 +639,28 @@ def test_a_restore_brings_back_revocations_after_a_second_founding(deployment, f
     deployment("restore", folder)
     wait_until(lambda: all("revoked" in deployment("ls", *ann, status=None).stderr for _ in range(5)))
     deployment("ls", *bob)
+
+
+def test_a_restore_brings_back_groups_unless_they_were_set_since(deployment, folder, tmp_path):
+    def groups():
+        return {group["name"]: group["grants"] for group in deployment.json("group", "list")["groups"]}
+
+    deployment.init(founders=2)
+    found_two(deployment)
+    for name in "kept", "narrowed", "removed":
+        deployment("group", "set", name, "--role", "ingest")
+    deployment("group", "remove", "removed")
+    deployment("token", "create", "ann", "--group", "kept", "-o", tmp_path / "ann.json")
+    deployment("token", "create", "limited", "--prefix", "a-", "-o", tmp_path / "limited.json")
+    deployment("backup", tmp_path / "partial", "--cluster", tmp_path / "limited.json")
+    assert "kept" not in (tmp_path / "partial/cluster.json").read_text()
+    bob = token(deployment, tmp_path / "bob.json")
+    deployment("backup", folder, *bob)
+    lose_two(deployment)
+    found_two(deployment)
+    deployment("backup", folder, *bob)
+    assert groups() == {}
+    deployment("group", "set", "narrowed", "--prefix", "a-")
+    deployment("restore", folder)
+    assert groups() == {"kept": ["ingest"], "narrowed": ["read:a-"]}
+    deployment("ls", "--cluster", tmp_path / "ann.json")

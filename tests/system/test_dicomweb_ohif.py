@@ -1,17 +1,19 @@
-"""OHIF, unchanged but for its configuration, reads a gateway from another site."""
+"""OHIF, unchanged but for its configuration, signs on and reads a gateway from another site."""
 
+import contextlib
 import functools
 import http.server
-import json
 import os
 import threading
+from pathlib import Path
 
 import dicoms
 import numpy as np
 import pytest
 from browsers import Chromium
 from conftest import wait_until
-from web import Gateway, another_gateway
+from providers import NODE_MODULES, NodeProvider
+from test_sign_on import Site, pass_provider, shown
 
 OHIF = os.environ.get("MICROTOME_OHIF")  # The folder with its index.html.
 SHAPE = (9, 24, 32)
@@ -24,10 +26,12 @@ VALUES_AT = (
     f"return {PANES}.map((pane) => pane.getDefaultActor() && pane.getIntensityFromWorld?.(arguments[0]));"
 )
 
-pytestmark = pytest.mark.skipif(not OHIF, reason="set MICROTOME_OHIF to the folder dist of @ohif/app")
+pytestmark = pytest.mark.skipif(
+    not (OHIF and NODE_MODULES), reason="set MICROTOME_OHIF and MICROTOME_OIDC_PROVIDER, as .ci/run does"
+)
 
 
-class Site(http.server.SimpleHTTPRequestHandler):
+class Pages(http.server.SimpleHTTPRequestHandler):
     def do_GET(self):
         scripts = {
             "/app-config.js": self.server.config,
@@ -56,21 +60,8 @@ class Site(http.server.SimpleHTTPRequestHandler):
 
 
 def config_for(gateway):
-    """As in docs/dicomweb.md."""
-    root = gateway.url + "dicom-web"
-    settings = {
-        "qidoRoot": root,
-        "wadoRoot": root,
-        "imageRendering": "wadors",
-        "thumbnailRendering": "wadors",
-    }
-    source = {
-        "namespace": "@ohif/extension-default.dataSourcesModule.dicomweb",
-        "sourceName": "microtome",
-        "configuration": settings | {"enableStudyLazyLoad": True, "supportsWildcard": True},
-    }
-    config = {"extensions": [], "modes": [], "showStudyList": True, "defaultDataSourceName": "microtome"}
-    return f"window.config = {json.dumps(config | {'dataSources': [source]})};"
+    manual = (Path(__file__).parents[2] / "docs/dicomweb.md").read_text()
+    return manual.split("```js")[1].split("```")[0].replace("https://viewer.example.org", gateway.url[:-1])
 
 
 @pytest.fixture
@@ -82,19 +73,24 @@ def ohif(start_cluster, tmp_path):
             tmp_path / str(number), number, dicoms.volume_of(number, SHAPE), more=scaled | more
         )
         cluster("ingest", tmp_path / str(number), "--name", number)
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), functools.partial(Site, directory=OHIF)) as server:
-        site = f"http://127.0.0.1:{server.server_port}"
-        token = Gateway.of(cluster).token
-        with another_gateway(cluster, token, "--allow-origin", site) as gateway, Chromium() as browser:
+    cluster("group", "set", "lab", "--role", "read")
+    site = Site(cluster, NodeProvider(tmp_path), tmp_path)
+    pages = functools.partial(Pages, directory=OHIF)
+    with (
+        contextlib.closing(site.provider),
+        http.server.ThreadingHTTPServer(("127.0.0.1", 0), pages) as server,
+    ):
+        home = f"http://127.0.0.1:{server.server_port}"
+        site.provider.register(home + "/")
+        with site.another_gateway("gateway", "--allow-origin", home) as gateway, Chromium() as browser:
             server.config = config_for(gateway)
             threading.Thread(target=server.serve_forever, daemon=True).start()
-            browser.visit = lambda path: browser.get(f"{site}{path}&token={token}")
-            browser.token = token
+            browser.visit = lambda path: browser.get(home + path)
             yield browser
             server.shutdown()
 
 
-def test_ohif_lists_studies_shows_a_prior_and_reformats(ohif):
+def test_ohif_signs_on_lists_studies_shows_a_prior_and_reformats(ohif):
     def once_there_are(count, script, *arguments):
         def found():
             results = [each for each in ohif.execute_script(script, *arguments) if each]
@@ -107,6 +103,8 @@ def test_ohif_lists_studies_shows_a_prior_and_reformats(ohif):
 
     now, prior = (2 * dicoms.volume_of(number, SHAPE) - 1024 for number in (1, 2))
     ohif.visit("/viewer?StudyInstanceUIDs=2.25.7,1.2.3&hangingprotocolId=@ohif/hpCompare")
+    pass_provider(ohif, "ann+lab")
+    shown(ohif, "canvas")
     for volume, (z_mm, pixels) in zip((now, prior), once_there_are(2, IMAGES), strict=True):
         assert np.array_equal(pixels, volume[z_mm // 2].ravel())
 
@@ -114,10 +112,5 @@ def test_ohif_lists_studies_shows_a_prior_and_reformats(ohif):
     for voxel in (3, 20, 1), (30, 2, 7):  # OHIF fills its volume gradually.
         wait_until(functools.partial(three_panes_show, *voxel), timeout=120)
 
-    # The list of studies takes no token from its address, so this stands in for a proxy that adds one.
-    ohif.execute_cdp_cmd("Network.enable", {})
-    ohif.execute_cdp_cmd(
-        "Network.setExtraHTTPHeaders", {"headers": {"Authorization": f"Bearer {ohif.token}"}}
-    )
-    ohif.visit("/?sortBy=studyDate")
+    ohif.visit("/")
     once_there_are(2, "return ['Mar-2024', 'May-2019'].map((date) => document.body.innerText.includes(date))")

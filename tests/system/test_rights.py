@@ -9,6 +9,7 @@ import time
 
 import protocol
 import pytest
+from conftest import wait_until
 from test_gateway import LAYER
 from web import Gateway
 
@@ -16,7 +17,7 @@ LADDER = ["metrics", "add", "read", "ingest", "admin", "node"]
 
 # The calls that name no scan, by the least role. They concern the whole cluster, or filter their answers.
 CALLS = {
-    "metrics": "token.scrape",
+    "metrics": "session.begin session.end token.scrape",
     "read": """audit.fetch audit.keepers audit.parts
         cluster.hello cluster.identity cluster.pseudonym_key_hash cluster.roster draft.list
         scan.former_imports scan.list tiles.count token.revocations token.scope""",
@@ -91,6 +92,8 @@ ROUTES = {
     "/healthz": ("anyone", ""),
     "/metrics": ("any role", ""),
     "/v1/token": ("any role on scans", ""),
+    "/v1/sign-on": ("anyone", ""),
+    "/v1/sign-out": ("any role on scans", ""),
     "/v1/scans": ("any role on scans", ""),
     "/v1/scans/{name}": ("reader", ""),
     "/v1/scans/{name}/export": ("reader", "format=nii"),
@@ -114,7 +117,9 @@ GRANTS = {role: [role] for role in ROLES} | {f"foreign {role}": [f"{role}:z"] fo
 GRANTS |= {f"{role} and foreign admin": [f"{role}:a", "admin:z"] for role in ROLES[1:-1]}
 GRANTS |= {"foreign read and add": ["read:z", "add:a"], "several admins": ["admin:z", "admin:a"]}
 GRANTS |= {f"group of {name}": grants for name, grants in GRANTS.items() if "read" in name or "add" in name}
-ENDED = ["expired", "revoked", "in a removed group"]
+GRANTS |= {"gateway": ["metrics"], "session": ["read:a"]}  # On scans, the grant sign-on is the role metrics.
+ENDED = ["expired", "revoked", "in a removed group", "signed out"]
+PERSON = {"name": "ann", "subject": "7", "groups": ["people"], "life_s": 3600}
 
 
 @pytest.fixture(scope="module")
@@ -122,6 +127,10 @@ def cluster(start_module_cluster):
     cluster = start_module_cluster(nodes=3, disks=1, gateway=True)
     cluster("ingest", "phantom:1", "--name", "a", "--dims", "8,8,8")
     return cluster
+
+
+def new_session(cluster, tokens):
+    return protocol.call(cluster, 0, "session.begin", PERSON, tokens["gateway"])["token"]
 
 
 @pytest.fixture(scope="module")
@@ -137,18 +146,24 @@ def tokens(cluster):
     expired_at = time.monotonic() + 2
     for name, grants in GRANTS.items():
         made[name] = in_group(name, grants) if name.startswith("group") else create(name, grants=grants)
+    made["gateway"] = create("gateway", grants=["sign-on"])
+    cluster("group", "set", "people", "--grant", "read:a")
+    made |= {name: new_session(cluster, made) for name in ("session", "signed out")}
+    protocol.call(cluster, 0, "session.end", {}, made["signed out"])
     made["link"] = protocol.call(cluster, 0, "token.link", OF_A_SCAN["token.link"][1])["token"]
     made["revoked"] = create("revoked", grants=["admin:a", "admin:z"])
     cluster("token", "revoke", "revoked")
     made["in a removed group"] = in_group("gone", ["admin"])
     cluster("group", "remove", "gone")
     time.sleep(max(0, expired_at - time.monotonic()))
+    for node in range(3):  # A sign-out spreads as the nodes compare books.
+        wait_until(lambda node=node: outcome(cluster, made["signed out"], "token.scrape", {}, node)[0] == "denied")
     return made
 
 
-def outcome(cluster, token, method, fields):
+def outcome(cluster, token, method, fields, node=0):
     """ "served", or the error's code and message."""
-    with protocol.connect(cluster, 0, token) as link, link.makefile("rb") as stream:
+    with protocol.connect(cluster, node, token) as link, link.makefile("rb") as stream:
         request = bytes(4) + protocol.counted(method) + protocol.counted(json.dumps(fields))
         link.sendall(protocol.frame(protocol.CALL, request))
         kind = protocol.PONG
@@ -212,6 +227,11 @@ def test_a_call_about_a_scan_needs_the_role_on_that_scan(cluster, tokens, creden
     assert protocol.record_of(cluster, "a") == record
 
 
+def test_only_the_grant_sign_on_begins_a_session(cluster, tokens):
+    codes = {name: outcome(cluster, token, "session.begin", PERSON)[0] for name, token in tokens.items()}
+    assert codes == dict.fromkeys(tokens, "denied") | {"gateway": "served"}
+
+
 def is_served(gateway, path, query, token):
     if path.startswith("/dicom-web/"):  # It finds scans by a listing, so a foreign one is absent.
         url = json.loads(gateway.get("/dicom-web/instances?limit=1").body)[0]["00081190"]["Value"][0]
@@ -245,9 +265,19 @@ def test_a_route_needs_the_role_on_its_scan(cluster, tokens, credential):
     expected = {path: allowed[who] for path, (who, _) in ROUTES.items()}
     expected["/v1/token"] |= credential == "link"
     gateway = Gateway.of(cluster)
+    # A session would end at /v1/sign-out, so that route gets another.
+    spare = {"/v1/sign-out": new_session(cluster, tokens)} if credential == "session" else {}
     served = {
-        path: is_served(gateway, path, query, tokens[credential]) for path, (_, query) in ROUTES.items()
+        path: is_served(gateway, path, query, spare.get(path, tokens[credential]))
+        for path, (_, query) in ROUTES.items()
     }
     assert served == expected
     listing = gateway.get("/v1/scans", tokens[credential]).body
     assert (b'"name":"a"' in listing) == allowed["lister"]
+
+
+def test_a_group_from_a_backup_counts_only_as_it_was_sealed(cluster, tokens):
+    saved = protocol.call(cluster, 0, "token.revocations", {}, tokens["read"])["groups"]["people"]
+    for changes, expected in ({}, "served"), ({"grants": ["admin"]}, "invalid"), ({"name": "b"}, "invalid"):
+        fields = {"notices": [], "groups": [saved | changes]}
+        assert outcome(cluster, tokens["admin"], "token.notify", fields)[0] == expected

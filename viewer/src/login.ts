@@ -9,6 +9,8 @@
 // token has been used since the last sign-out, so that there is no doubt whose the new tab is.
 
 import { find, setText } from "./dom";
+import { isOffered, leaveForProvider, returnFromProvider, signOut } from "./sign_on";
+import { sentence } from "./text";
 
 const KEY = "microtome-token";
 const SIGN_IN_KEY = "microtome-sign-in";
@@ -47,9 +49,9 @@ function isCurrent(signIn: string | null): boolean {
 }
 
 /** Takes a token that the cluster has accepted, which is a well-formed JWT. */
-function expiryMs(token: string): number {
+function claimsOf(token: string): { exp?: number; begun_by?: string } {
   const claims = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-  return ((JSON.parse(claims) as { exp?: number }).exp ?? Infinity) * 1000;
+  return JSON.parse(claims) as object;
 }
 
 export class Login {
@@ -58,6 +60,7 @@ export class Login {
   private readonly dialog = find("login", HTMLDialogElement);
   private readonly tabs = new BroadcastChannel(KEY); // Reaches only tabs of this origin.
   private asker: string | null = null; // Names this tab's request for a token, while that stands.
+  private returning = returnFromProvider();
 
   constructor(private readonly events: LoginEvents) {
     const input = find("token", HTMLInputElement);
@@ -67,6 +70,7 @@ export class Login {
       input.value = "";
       this.accept(new URLSearchParams(text.split("#")[1]).get("token") ?? text); // A whole link will do.
     };
+    find("sign-on", HTMLButtonElement).onclick = () => leaveForProvider().catch(this.failed.bind(this));
     this.dialog.oncancel = () => false;
     // Browsers close a dialog on a second Esc, whatever the page says.
     this.dialog.onclose = () => {
@@ -76,6 +80,8 @@ export class Login {
       this.hear(data);
     };
     find("sign-out", HTMLButtonElement).onclick = () => {
+      if (ADMITTED_KEY in sessionStorage && claimsOf(this.token).begun_by)
+        signOut(this.token).catch(this.failed.bind(this));
       for (const key of [SIGN_IN_KEY, USED_KEY]) localStorage.removeItem(key);
       this.end("");
     };
@@ -107,12 +113,15 @@ export class Login {
     this.events.began(token);
   }
 
-  /** Signs in as before a reload, or as another tab lends, or else asks. `opener` is that tab's visit. */
+  /** Signs in as the provider says, as before a reload or as another tab lends, or else asks. `opener` is that tab's visit. */
   resume(opener: string | null): void {
     this.token = "";
     const token = sessionStorage.getItem(KEY);
     const lapse = this.lapse();
-    if (token && lapse === null) {
+    if (this.returning) {
+      this.returning.then(this.accept.bind(this), this.failed.bind(this));
+      this.returning = null;
+    } else if (token && lapse === null) {
       this.accept(token);
     } else if (token) {
       this.end(lapse ?? "");
@@ -132,7 +141,7 @@ export class Login {
    */
   admitted(): void {
     changeMarks([markOf(this.token)], markOf(this.token) + ON_TRIAL);
-    const until = expiryMs(this.token);
+    const until = (claimsOf(this.token).exp ?? Infinity) * 1000;
     sessionStorage.setItem(ADMITTED_KEY, String(until > Date.now() ? until : Infinity));
   }
 
@@ -190,6 +199,11 @@ export class Login {
   private prompt(reason: string): void {
     setText("login-reason", reason);
     if (!this.dialog.open) this.dialog.showModal();
+    void isOffered().then((offered) => (find("sign-on-offer", HTMLElement).hidden = !offered));
+  }
+
+  private failed(error: unknown): void {
+    if (!this.token) this.prompt(sentence(error as Error));
   }
 
   private tell(message: TabMessage): void {

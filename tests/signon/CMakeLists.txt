@@ -1,0 +1,1 @@
+microtome_tests(signon mt_signon)
