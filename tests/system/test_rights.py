@@ -157,7 +157,9 @@ def tokens(cluster):
     cluster("group", "remove", "gone")
     time.sleep(max(0, expired_at - time.monotonic()))
     for node in range(3):  # A sign-out spreads as the nodes compare books.
-        wait_until(lambda node=node: outcome(cluster, made["signed out"], "token.scrape", {}, node)[0] == "denied")
+        wait_until(
+            lambda node=node: outcome(cluster, made["signed out"], "token.scrape", {}, node)[0] == "denied"
+        )
     return made
 
 

@@ -55,10 +55,13 @@ export function returnFromProvider(): Promise<string> | null {
     return Promise.reject(new Error("that sign-in did not begin in this tab"));
   const code = answer.get("code");
   if (code === null) return Promise.reject(new Error(`the provider answered "${answer.get("error") ?? ""}"`));
-  return signOn<{ token: string }>({ step: "finish", code, verifier: attempt.verifier, redirect_uri: home() }).then(
-    ({ token }) => {
-      localStorage.removeItem(SIGNED_OUT_KEY);
-      return token;
-    },
-  );
+  return signOn<{ token: string }>({
+    step: "finish",
+    code,
+    verifier: attempt.verifier,
+    redirect_uri: home(),
+  }).then(({ token }) => {
+    localStorage.removeItem(SIGNED_OUT_KEY);
+    return token;
+  });
 }
