@@ -1,4 +1,4 @@
-"""Times calm viewing, a rolling stop, ingests and growth on one machine, and prints a line for each.
+"""Times calm viewing, cold reads, one viewer, a gateway, a rolling stop, ingests and growth on one machine, and prints a line for each.
 
 python3 benchmarks/one_machine.py build/bin/microtome /dev/shm
 
@@ -39,12 +39,12 @@ class Trial:
     def generate(self, *words: object) -> None:
         self.run("bench", "generate", *words, "--seed", SEED, "--out", self.scenario)
 
-    def generate_tenth(self, viewers: int, seconds: int) -> None:
-        sizes = ["small", "--viewers", 2] if self.small else ["tenth", "--viewers", viewers]
+    def generate_tenth(self, viewers: int, seconds: int, scenario: str = "tenth") -> None:
+        sizes = ["small", "--viewers", 2] if self.small else [scenario, "--viewers", viewers]
         self.generate(*sizes, "--racks", RACKS, "--nodes", 24, "--seconds", seconds)
 
-    def play(self) -> None:
-        self.run("bench", "run", self.scenario, "--work", self.folder / "work", "--out", self.out, "--tls")
+    def play(self, *words: object) -> None:
+        self.run("bench", "run", self.scenario, "--work", self.folder / "work", "--out", self.out, "--tls", *words)
 
     @contextlib.contextmanager
     def running(self, *words: object) -> Iterator[None]:
@@ -76,10 +76,31 @@ class Trial:
         return f"{shown}, stolen {summary['client_machines'][0]['stolen_share']}"
 
 
-def calm(trial: Trial) -> str:
-    trial.generate_tenth(viewers=20, seconds=16)
-    trial.play()
+def viewing(trial: Trial, viewers: int, scenario: str = "tenth", *words: object) -> str:
+    trial.generate_tenth(viewers, 16, scenario)
+    trial.play(*words)
     return f"{trial.waits(5, 16)}; {trial.verdict()}; {trial.summary()['cpu_ms_per_slice_of']}"
+
+
+def calm(trial: Trial) -> str:
+    return viewing(trial, 20)
+
+
+def archive(trial: Trial) -> str:
+    return viewing(trial, 16, "archive")
+
+
+def alone(trial: Trial) -> str:
+    return viewing(trial, 1)
+
+
+def gateway(trial: Trial) -> str:
+    return viewing(trial, 12, "tenth", "--gateways", 1)
+
+
+def busy(trial: Trial) -> str:
+    """More viewers than 32 cores can serve, so the slices that are on time show the capacity."""
+    return viewing(trial, 70)
 
 
 def stops(trial: Trial) -> str:
@@ -134,14 +155,14 @@ def growth(trial: Trial) -> str:
 
 
 def main() -> None:
-    trials = {measure.__name__: measure for measure in (calm, stops, ingests, growth)}
+    trials = {measure.__name__: measure for measure in (calm, archive, alone, gateway, busy, stops, ingests, growth)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=Path)
     parser.add_argument("dir", type=Path)
-    parser.add_argument("--only", choices=trials)
+    parser.add_argument("--only", choices=trials, nargs="+")
     parser.add_argument("--small", action="store_true")
     options = parser.parse_args()
-    for name in [options.only] if options.only else trials:
+    for name in options.only or trials:
         with tempfile.TemporaryDirectory(dir=options.dir) as folder:
             print(f"{name}: {trials[name](Trial(options.program, Path(folder), options.small))}", flush=True)
 
