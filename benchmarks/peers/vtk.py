@@ -62,9 +62,10 @@ def vtk_cpu_ms(samples: int, turns: int, seed: int) -> float:
 
 
 def microtome_cpu_ms(kernel_bench: str, case: str, cores: int) -> tuple[float, float]:
-    """The time to plan, cut and code tiles; and the time with the client's merge too."""
+    """The time to plan, cut and code a slice; and the time with the client's merge too."""
     command = [kernel_bench, case, "--seconds", "2", "--pool-mib", "2048", "--threads", str(cores)]
-    row = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()[1]
+    # The last row is what a client asks for: pieces, if the case has them.
+    row = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()[-1]
     plan, cut, _, total = (float(cell) for cell in row.split()[3:7])
     return plan + cut, total
 
