@@ -44,7 +44,9 @@ class Trial:
         self.generate(*sizes, "--racks", RACKS, "--nodes", 24, "--seconds", seconds)
 
     def play(self, *words: object) -> None:
-        self.run("bench", "run", self.scenario, "--work", self.folder / "work", "--out", self.out, "--tls", *words)
+        self.run(
+            "bench", "run", self.scenario, "--work", self.folder / "work", "--out", self.out, "--tls", *words
+        )
 
     @contextlib.contextmanager
     def running(self, *words: object) -> Iterator[None]:
@@ -155,7 +157,9 @@ def growth(trial: Trial) -> str:
 
 
 def main() -> None:
-    trials = {measure.__name__: measure for measure in (calm, archive, alone, gateway, busy, stops, ingests, growth)}
+    trials = {
+        measure.__name__: measure for measure in (calm, archive, alone, gateway, busy, stops, ingests, growth)
+    }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=Path)
     parser.add_argument("dir", type=Path)

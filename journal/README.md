@@ -37,6 +37,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [The kernel](kernel.md)
 - [Fewer cycles a slice](cycles-a-slice.md)
 - [Pieces: cutting, coding and merging by the cube](pieces.md)
+- [Asking by the cube](cubes-on-the-wire.md)
 - [The ring kernel](ring-kernel.md)
 - [Rays on the scan's own grid](rays-on-the-grid.md)
 - [Joining the 3-D view to the data path](joining-the-3d-view.md)
@@ -216,6 +217,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 
 These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
 
+- [Cubes and whole copies on sixty machines](runs/cubes-on-sixty-machines.md)
 - [The full size, with shared lags](runs/the-full-size-with-shared-lags.md)
 - [What the fixes after 0.6.0 cost](runs/what-the-fixes-cost.md)
 - [Seeds past those that the tests run](runs/seeds-past-the-tests.md)

@@ -43,3 +43,6 @@ Having the nodes list both planes would have cost them about 1.3.
 - We expected the nodes' CPU to fall as the kernel's benchmark did. It fell by far less, as the next section shows.
 
 ## What it gained
+
+On [sixty machines](runs/cubes-on-sixty-machines.md), cubes by themselves took the client from 13.4 ms to 11 and the nodes from 40 to 39. With whole second copies too, those were 8.5 and 35.
+In a profile on one machine, tokens, routes and settling are now under 0.3 ms of the client's 4.6. The rest is decoding, the cipher and copies from the socket.
