@@ -4,7 +4,6 @@
 #include "edits.h"
 #include "replicas.h"
 #include "sim/workload.h"
-#include "stored_on.h"
 
 namespace microtome::sim {
 namespace {
@@ -90,32 +89,6 @@ TEST(KnownIssues, ManyScansBehindASlowLinkDelayNoOtherRepair) {
   };
   EXPECT_TRUE(repaired_beside(1));
   const bool repaired = repaired_beside(48);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
-}
-
-// Node 0 is full and loses copies. The other two cannot take its share, and an empty node is added.
-TEST(KnownIssues, AnAddedNodeTakesTheCopiesThatAFullNodeLacks) {
-  const auto repaired_with = [](std::size_t room) {
-    bool whole = false;
-    play(3, [&](Stage& stage) {
-      stage.start_all();
-      const catalog::ScanRecord record = stage.ingest("a");
-      for (auto& [node, machine] : stage.world.machines)
-        machine.ailments.capacity = stored_on(machine) + room;
-      Machine& full = stage.world.machines[0];
-      full.ailments.full = true;
-      std::erase_if(full.disks.extents.at(record.id()), [](ExtentId extent) { return extent % 9 < 2; });
-      ++full.loss_stamp;
-      full.harmed = stage.clock.now();
-      stage.clock.sleep(10s);
-      stage.world.start(3);
-      stage.clock.sleep(5min);
-      whole = stage.status().at("under_replicated") == 0;
-    });
-    return whole;
-  };
-  EXPECT_TRUE(repaired_with(20));
-  const bool repaired = repaired_with(7);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repaired), "repaired");
 }
 

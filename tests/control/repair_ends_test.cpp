@@ -325,5 +325,30 @@ TEST(RepairEnds, RandomBadDisksShortagesAndDeathsDuringMoves) {
               {"fault: shortage", "fault: read-only", "fault: unreadable", "fault: death during a move"});
 }
 
+// Node 0 is full and loses copies. The other two cannot take its share, and an empty node is added.
+TEST(RepairEnds, AnAddedNodeTakesTheCopiesThatAFullNodeLacks) {
+  const auto repaired_with = [](std::size_t room) {
+    bool whole = false;
+    play(3, [&](Stage& stage) {
+      stage.start_all();
+      const catalog::ScanRecord record = stage.ingest("a");
+      for (auto& [node, machine] : stage.world.machines)
+        machine.ailments.capacity = stored_on(machine) + room;
+      Machine& full = stage.world.machines[0];
+      full.ailments.full = true;
+      std::erase_if(full.disks.extents.at(record.id()), [](ExtentId extent) { return extent % 9 < 2; });
+      ++full.loss_stamp;
+      full.harmed = stage.clock.now();
+      stage.clock.sleep(10s);
+      stage.world.start(3);
+      stage.clock.sleep(5min);
+      whole = stage.status().at("under_replicated") == 0;
+    });
+    return whole;
+  };
+  EXPECT_TRUE(repaired_with(20));
+  EXPECT_TRUE(repaired_with(7));
+}
+
 }  // namespace
 }  // namespace microtome::sim

@@ -170,6 +170,38 @@ Result<bool> Jobs::Place::ration(Census& census, const Copies::Overview& overvie
   return false;
 }
 
+Result<bool> Jobs::Place::exclude_until_it_fits(Census& census, const Copies::Overview& overview,
+                                                std::size_t racks, NodeSet& cramped) {
+  for (; keeps_racks(racks); target_ = wanted()) {
+    const Copies::Demand demand = MT_TRY(census.demand(target_));
+    NodeSet blocked = unable(overview.answered, demand);
+    if (blocked.empty() && target_ == record_.layout) {
+      if (limits_.avoided.size() == limits_.emptied.size()) return true;
+      break;
+    }
+    if (blocked.empty()) {
+      blocked = booking_.book(demand.extents, repairs_);
+      if (blocked.empty()) return true;
+      cramped.insert(blocked.begin(), blocked.end());
+      // Room that is about to be freed is cheaper than moving a node's whole share.
+      if (!repairs_ && std::ranges::includes(limits_.avoided, blocked) &&
+          booking_.worth_waiting_for(blocked, repairs_))
+        break;
+    }
+    if (!exclude(blocked, overview.lacking)) break;
+  }
+  return false;
+}
+
+// The nodes that join take their share too, so this copies more than a repair must.
+Result<bool> Jobs::Place::widen(Census& census, const Copies::Overview& overview, std::size_t racks) {
+  limits_.widens = true;
+  target_ = wanted();
+  if (std::ranges::includes(record_.layout.nodes(), target_.nodes())) return false;
+  NodeSet cramped;
+  return MT_TRY(exclude_until_it_fits(census, overview, racks, cramped)) && target_ != record_.layout;
+}
+
 Result<> Jobs::Place::choose_target(Census& census) {
   const Copies::Overview overview = MT_TRY(census.overview());
   MT_TRY(find_emptied_disks(census, overview.lacking));
@@ -181,27 +213,12 @@ Result<> Jobs::Place::choose_target(Census& census) {
   if (MT_TRY(spare_the_fullest(census, overview.answered, racks))) return {};
   const Planner::Limits first_limits = limits_;
   NodeSet cramped;
-  for (; keeps_racks(racks); target_ = wanted()) {
-    const Copies::Demand demand = MT_TRY(census.demand(target_));
-    NodeSet blocked = unable(overview.answered, demand);
-    if (blocked.empty() && target_ == record_.layout) {
-      if (limits_.avoided.size() == limits_.emptied.size()) return {};
-      break;
-    }
-    if (blocked.empty()) {
-      blocked = booking_.book(demand.extents, repairs_);
-      if (blocked.empty()) return {};
-      cramped.insert(blocked.begin(), blocked.end());
-      // Room that is about to be freed is cheaper than moving a node's whole share.
-      if (!repairs_ && std::ranges::includes(limits_.avoided, blocked) &&
-          booking_.worth_waiting_for(blocked, repairs_))
-        break;
-    }
-    if (!exclude(blocked, overview.lacking)) break;
-  }
+  if (MT_TRY(exclude_until_it_fits(census, overview, racks, cramped))) return {};
   if (!cramped.empty()) {
     const Planner::Limits last_limits = std::exchange(limits_, first_limits);
     if (MT_TRY(ration(census, overview))) return {};
+    limits_ = first_limits;
+    if (repairs_ && MT_TRY(widen(census, overview, racks))) return {};
     limits_ = first_limits;
     if (jobs_.present(holders_) != holders_) {
       if (MT_TRY(shed(census, overview.answered, cramped, {}))) return {};

@@ -58,7 +58,7 @@ std::vector<Layout::Member> Planner::wanted_members(const Layout& layout, const 
     return is_gone(member.node) || limits.unfit.contains(member.node) ||
            (reshapes && (is_retiring(member.node) || (situation.new_home && group_of(member.node) != group)));
   });
-  if (!reshapes) return members;
+  if (!reshapes && !limits.widens) return members;
   const auto add = [&](const std::vector<Layout::Member>& nodes) {
     std::ranges::copy_if(nodes, std::back_inserter(members), [&](const Layout::Member& member) {
       return !names_node(layout, member.node) && !limits.avoided.contains(member.node);
@@ -80,7 +80,8 @@ std::vector<Layout::Member> Planner::wanted_members(const Layout& layout, const 
 Layout Planner::wanted(const Layout& layout, const Situation& situation, const Limits& limits) const {
   const bool repairs = situation.repairs || limits.refills;
   if (!repairs && !situation.all_up) return layout;  // The holder will be back, or lost, soon.
-  const bool reshapes = !repairs || wanted_members(layout, situation, limits, false).size() < layout.copies();
+  const bool reshapes =
+      !repairs || wanted_members(layout, situation, {.unfit = limits.unfit}, false).size() < layout.copies();
   std::vector<Layout::Member> members = wanted_members(layout, situation, limits, reshapes);
   const std::size_t copies = std::min<std::size_t>(
       members.size(),

@@ -26,6 +26,11 @@ class Jobs::Place {
   // Sets `target_` to a layout whose nodes can take all that it gives them, and books the room. If there is
   // none, the version keeps its layout and `stall_` says why.
   Result<> choose_target(Census& census);
+  // The same with the nodes that `limits_` allows. Otherwise adds the nodes that lacked room to `cramped`.
+  Result<bool> exclude_until_it_fits(Census& census, const Copies::Overview& overview, std::size_t racks,
+                                     NodeSet& cramped);
+  // Tries a repair that takes in nodes from outside the layout. Returns whether it fits, and is booked.
+  Result<bool> widen(Census& census, const Copies::Overview& overview, std::size_t racks);
   // Tries a repair that gives the fullest nodes nothing. Returns whether it fits, and is booked.
   Result<bool> spare_the_fullest(Census& census, const NodeSet& answered, std::size_t racks);
   // Looks for a target in which the nodes that are short of room take just as much as they can. Returns

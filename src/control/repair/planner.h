@@ -63,6 +63,7 @@ class Planner {
     NodeSet unfit;                                       // Those of them that must leave its layout.
     std::map<NodeId, catalog::Layout::DiskSet> emptied;  // These hand the extents of those disks over.
     bool refills = false;                                // The above make up for copies that are missing.
+    bool widens = false;       // Even a repair takes in other nodes, since its own lack room.
     catalog::Rations rations;  // These can take only a part of their share from the nodes that leave.
     catalog::Rations shed;     // These hand over so many lots of their own copies, to make room for others.
   };
