@@ -77,6 +77,9 @@ class SocketSession : public wire::Session, TileSession::Host {
   }
   void send(ByteView frames) override { connection_.send(frames); }
   [[nodiscard]] std::size_t backlog() const override { return connection_.backlog(); }
+  void yield_link(bool yields) override {
+    if (std::exchange(yields_, yields) != yields) connection_.yield_link(yields);
+  }
   void schedule_turn(Duration delay) override {
     delay > 0s ? turn_.after(delay) : turn_.enqueue(session_->in_background());
   }
@@ -91,6 +94,7 @@ class SocketSession : public wire::Session, TileSession::Host {
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
   flow::MeanLag& mean_lag_;
+  bool yields_ = false;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;
 };

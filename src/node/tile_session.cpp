@@ -190,6 +190,7 @@ Result<> TileSession::admit(wire::Ask ask) {
   const std::size_t count = ask.extents.size();
   (background ? account_->background_extents : account_->viewed_extents) += std::ssize(needed);
   background ? void(meters().background += std::ssize(needed)) : void(++viewer_tasks_);
+  host_.yield_link(viewer_tasks_ == 0);
   tasks_.emplace(demand.task, Task{.ask = ask.id,
                                    .demand = demand,
                                    .leaf = std::move(leaf),

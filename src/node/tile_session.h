@@ -30,6 +30,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     virtual void send(ByteView frames) = 0;
     // Bytes that the socket has not taken. The host calls `take_turn` when they have gone.
     [[nodiscard]] virtual std::size_t backlog() const = 0;
+    // Whether what it sends from now on goes after other connections' packets.
+    virtual void yield_link(bool /*yields*/) {}
     // Calls `take_turn` once, after the delay and after the sessions that wait now. Replaces the last call.
     virtual void schedule_turn(Duration delay) = 0;
     [[nodiscard]] virtual Time now() const = 0;

@@ -135,6 +135,8 @@ void Connection::resume(Bytes undelivered, ByteView unsent) {
   if (const Result<> result = deliver(undelivered); !result) close(result.error());
 }
 
+void Connection::yield_link(bool yields) { wire::yield_link(socket_, yields); }
+
 void Connection::limit_reads(std::size_t bytes) {
   if (socket_ && !closed_ && (bytes == 0) != (read_limit_ == 0)) readable_->enable(bytes != 0);
   read_limit_ = bytes;

@@ -63,6 +63,7 @@ class Connection {
   // Reads at most this much at a time. 0 stops reading.
   void limit_reads(std::size_t bytes = std::numeric_limits<std::size_t>::max());
   void limit_frames(std::size_t bytes) { max_frame_bytes_ = bytes; }
+  void yield_link(bool yields);  // See wire::yield_link.
   void close(Error reason);
   // Moves an accepted connection to another loop. Close it, and call `pack` in on_closed. On the other loop,
   // make a connection of the parcel's socket and TLS, and `resume` that with the rest.

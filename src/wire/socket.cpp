@@ -1,5 +1,6 @@
 #include "wire/socket.h"
 
+#include <linux/pkt_sched.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -191,6 +192,10 @@ std::string remote_host(int socket) {
   const std::string host = remote.host();
   constexpr std::string_view kMapped = "[::ffff:";  // IPv4, on a socket of both families.
   return host.starts_with(kMapped) ? host.substr(kMapped.size(), host.size() - kMapped.size() - 1) : host;
+}
+
+void yield_link(const Fd& socket, bool yields) {
+  set(socket, SOL_SOCKET, SO_PRIORITY, yields ? TC_PRIO_BULK : TC_PRIO_BESTEFFORT);
 }
 
 std::uint16_t local_port(const Fd& socket) {

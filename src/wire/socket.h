@@ -44,6 +44,9 @@ Result<Fd> listen_on(const std::string& address, bool tls);
 // The next waiting connection. If there is none, the result is empty and errno says why.
 Fd accept_from(const Fd& listener);
 
+// Whether what the socket sends waits for other traffic, in those of this machine's queues that have bands.
+void yield_link(const Fd& socket, bool yields);
+
 // As `recv`. On an accepted socket, `age` becomes the time since the last of those bytes reached this
 // machine.
 ssize_t receive_dated(const Fd& socket, std::span<std::byte> buffer, Duration& age);

@@ -111,6 +111,7 @@ class StalledClient : TileSession::Host, Extents {
     return reads_.back().extent.id == kUrgent;
   }
 
+  std::vector<bool> yielded;      // After each ask.
   std::vector<wire::Kind> kinds;  // Of the first frame of each reply.
 
  private:
@@ -119,6 +120,7 @@ class StalledClient : TileSession::Host, Extents {
     unsent_ += frames.size();
   }
   [[nodiscard]] std::size_t backlog() const override { return unsent_; }
+  void yield_link(bool yields) override { yielded.push_back(yields); }
   void schedule_turn(Duration /*delay*/) override {}
   [[nodiscard]] Time now() const override { return {}; }
   [[nodiscard]] double load() const override { return 0; }
@@ -170,6 +172,12 @@ TEST(TileSession, ABlobThatIsNotBackgroundWorkPassesThoseThatAre) {
 
 TEST(TileSession, SendsCopiesOnlyInShortTurnsOfBackgroundWork) {
   EXPECT_EQ(StalledClient().replies_to_a_copy(), (std::vector<std::size_t>{0, 1, 2}));
+}
+
+TEST(TileSession, YieldsItsLinkOnlyWhileAllItsWorkIsInTheBackground) {
+  StalledClient client;
+  client.reads_an_urgent_blob_at_once();
+  EXPECT_EQ(client.yielded, (std::vector{true, false}));
 }
 
 TEST(TileSession, SumsOnlyAFewExtentsInATurn) {
