@@ -1,5 +1,7 @@
 """One machine of a run: its programs, its node and its counters."""
 
+import contextlib
+import itertools
 import json
 import os
 import resource
@@ -89,6 +91,17 @@ def sample_processors(zero: int, seconds: int) -> dict[str, list[int]]:
             shares["stolen"].append(round(100 * stolen / whole))
         before = ticks
     return shares
+
+
+def sample_writes(pid: int, zero: int, seconds: int) -> list[int]:
+    """The kB that a process wrote to files in each second, for as long as it ran."""
+    totals: list[int] = []
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for second in range(seconds + 1):
+            sleep_until(zero + second)
+            counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+            totals.append(int(counters["wchar"]) // 1000)
+    return [after - before for before, after in itertools.pairwise(totals)]
 
 
 @dataclass(frozen=True)

@@ -21,7 +21,7 @@ SCENARIOS = {
     "more": Scenario(25, load=1.5),
     "double": Scenario(25, load=2),
     "rack": Scenario(30, rack_dies_at=15),  # It is back before a repair begins, so the run can be repeated.
-    "repair": Scenario(75, rack_dies_at=15),
+    "repair": Scenario(120, rack_dies_at=15),
 }
 
 

@@ -12,7 +12,16 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
-from machine import PACK, Machine, await_nodes, environment, sample_processors, sleep_until, spawn
+from machine import (
+    PACK,
+    Machine,
+    await_nodes,
+    environment,
+    sample_processors,
+    sample_writes,
+    sleep_until,
+    spawn,
+)
 from plan import Run
 from steal import steal
 
@@ -49,7 +58,10 @@ def serve(machine: Machine, run: Run, build: str, steals: list[Json]) -> None:
     seconds = dies_at or run.scenario.seconds
     with ThreadPoolExecutor() as pool:
         paused = pool.submit(steal, machine, steals, run.zero, seconds)
+        node = machine.running()
+        writes = pool.submit(sample_writes, node[0], run.zero, seconds) if node else None
         record: Json = sample_processors(run.zero, seconds)
+    record["written_kb"] = writes.result() if writes else []
     record["stolen"] = [min(100, ours + hosts) for ours, hosts in zip(paused.result(), record["stolen"])]
     record |= {"slowed": bool(steals), "crashed": machine.running() is None}
     if dies_at is not None:

@@ -20,6 +20,8 @@ LATE_MS = 200
 STARVED_ABOVE_PERCENT = 15
 VOID_ABOVE = 0.08  # Of the client machines.
 SLOW_ABOVE_PERCENT = 30
+WINDOW_S = 5
+COPYING_ABOVE_MB_S = 5
 MOMENTS = ["planned_ms", "sent_ms", "half_ms", "ninety_ms", "last_ms", "wait_ms", "merging_ms"]
 STAGES = ["unsent_ms", "unhedged_ms", "queued_ms", "disk_ms", "cutting_ms", "network_ms"]
 
@@ -197,6 +199,29 @@ def print_phases(result: Result) -> None:
     )
 
 
+def print_repair(result: Result) -> None:
+    """Writes include those of arriving scans, which the windows before the repair show."""
+    storage = [record for record in result.having("storage") if record.get("written_kb")]
+    titles = "from s", "GB/s", "writing", "median", "most", "busy %", "p50", "p99", "late %", "all: late"
+    print(
+        f"  by {WINDOW_S} s: written in all, nodes that wrote over {COPYING_ABOVE_MB_S} MB/s, and their MB/s"
+    )
+    print(*(f"{title:>9}" for title in titles))
+    for start in range(0, result.length_s, WINDOW_S):
+        seconds = range(start, start + WINDOW_S)
+        living = [record for record in storage if len(record["written_kb"]) > start]
+        rates = [fmean(record["written_kb"][start : seconds.stop]) / 1000 for record in living]
+        writing = [rate for rate in rates if rate > COPYING_ABOVE_MB_S]
+        busy = [fmean(record["busy"][start : seconds.stop]) for record in living]
+        waits = result.waits(result.starved, seconds)
+        print(
+            f"{start:9} {sum(rates) / 1000:9.2f} {len(writing):9} {median(writing or [0]):9.0f}",
+            f"{max(writing, default=0):9.0f} {median(busy or [0]):9.0f}",
+            f"{percentile(waits, 50):9.1f} {percentile(waits, 99):9.1f} {late_percent(waits):9.2f}",
+            f"{late_percent(result.waits(set(), seconds)):9.2f}",
+        )
+
+
 def print_run(result: Result, machines: set[int]) -> None:
     seconds = result.seconds
     print(f"\n== {result.name} at {result.run['zero']}, scored from {seconds.start} to {seconds.stop} s")
@@ -231,6 +256,8 @@ def print_run(result: Result, machines: set[int]) -> None:
     )
     messages = [message for record in result.played.values() for message in record["messages"]]
     print(f"  wrong slices {result.total('wrong')}; errors {dict(result.errors())}", *messages[:2])
+    if result.run["name"] in ("rack", "repair"):
+        print_repair(result)
     print_phases(result)
 
 
