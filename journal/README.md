@@ -126,6 +126,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Backup and restore](backup.md)
 - [Undoing, protecting, renaming and correcting](undoing-and-renaming.md)
 - [Grounds for deleting](grounds-for-deleting.md)
+- [Scheduling repair by its takers](scheduling-repair-by-takers.md)
 - [Rationing a repair](rationing-a-repair.md)
 - [Shedding copies for a repair](shedding-for-a-repair.md)
 - [Erasing purged attributes from etcd's files](erasing-purged-attributes.md)

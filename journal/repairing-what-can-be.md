@@ -65,10 +65,10 @@ the repair. A node's absences add up, less the time between them, so one that is
 | Nothing more can be done for a version | It is left alone until a node or a disk changes, or for five minutes |
 | A job fails | It is tried again within 11 s, after all jobs that have not failed |
 
-Up to 48 versions move at a time, and a node takes part in 16 small moves or 4 large ones. Each gives up its turn after a minute, or sooner on busy nodes. Those with the most holders short of copies go first, and then the smallest.
+Up to 48 versions move at a time, and [a node copies for 16 small ones or 8 large ones at once](scheduling-repair-by-takers.md). Each gives up its turn after a minute, or sooner on busy nodes. Those with the most holders short of copies go first, and then the smallest.
 
-Repair gives way to viewers. Disks serve slices first, and a node that is cutting tiles rests between batches once its
-machine is 30% busy. From 60% it repairs a quarter of the time, so a repair under peak load can take four times as long.
+Repair gives way to viewers. Disks serve slices first, and a node that is cutting tiles copies as fast as keeps its
+machine 60% busy, and at least at 10 MB/s for each of its threads.
 
 In a group of 8 or more, the whole cell takes over a failed disk's extents, and those of an emptied one that held 256 or more. They move back once the node's disks all work, and no sooner than ten minutes after such a loss. Otherwise the node refills itself, as does a node that has lost all of a small share.
 

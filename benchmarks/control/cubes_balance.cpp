@@ -3,10 +3,10 @@
 // ORDER says how ids fall in racks: 0 rack by rack, 1 in turn, and any other number at random, with that
 // seed.
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <random>
 
+#include "archive.h"
 #include "catalog/placement.h"
 #include "geometry/pyramid.h"
 
@@ -14,20 +14,6 @@ namespace microtome {
 namespace {
 
 constexpr std::size_t kDisks = 8;
-constexpr double kLargestBytes = 60e9;
-constexpr double kSmallestBytes = 30e6;
-
-// Sizes are 60 GB times the seventh power of an even draw, so 6,000 scans come to 45 TB. Half are under 0.5
-// GB.
-geometry::Shape draw_scan(std::mt19937_64& random) {
-  std::uniform_real_distribution<double> even;
-  const double voxels = std::max(kLargestBytes * std::pow(even(random), 7), kSmallestBytes) / 2;
-  const double flatness = std::pow(10, even(random));  // Width over depth.
-  const auto depth = static_cast<std::uint32_t>(std::cbrt(voxels / flatness / flatness));
-  const auto width = static_cast<std::uint32_t>(depth * flatness);
-  const Dims dims{width, width, depth};
-  return geometry::shape_of(geometry::with_levels({.dims = dims}));
-}
 
 void describe(const char* what, const std::vector<double>& values, double scale) {
   const double mean = std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
@@ -51,7 +37,7 @@ void run(NodeId nodes, std::uint32_t racks, std::uint32_t order, std::uint32_t s
   std::vector<std::uint8_t> share(std::size_t{nodes} * nodes);
   double voxels = 0;
   for (std::uint32_t scan = 0; scan < scans; ++scan) {
-    const geometry::Shape shape = draw_scan(random);
+    const geometry::Shape shape = geometry::shape_of(geometry::with_levels({.dims = draw_scan(random)}));
     const VersionId id = random();
     const catalog::Placement placement(layout, id, shape);
     voxels += static_cast<double>(Box{{}, shape.dims}.voxels());

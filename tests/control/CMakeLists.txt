@@ -11,3 +11,8 @@ target_link_libraries(catalog_bench PRIVATE mt_cluster mt_formats)
 add_executable(cubes_balance ${PROJECT_SOURCE_DIR}/benchmarks/control/cubes_balance.cpp)
 set_target_properties(cubes_balance PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
 target_link_libraries(cubes_balance PRIVATE mt_catalog)
+
+find_package(CLI11 REQUIRED)
+add_executable(repair_at_scale ${PROJECT_SOURCE_DIR}/benchmarks/control/repair_at_scale.cpp)
+set_target_properties(repair_at_scale PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
+target_link_libraries(repair_at_scale PRIVATE mt_simulation CLI11::CLI11)

@@ -212,7 +212,7 @@ TEST(Repair, NorLongerIfManyScansNeedThatSource) { repair_behind_a_crawling_sour
 TEST(Repair, StaysAheadOfALongDrainThoughItsCopiesHaveCrawled) {
   play(5, [](Stage& stage) {
     stage.start_all();
-    ingest_many(stage, 500);
+    ingest_many(stage, 600);
     const ScanInfo info{.volume = {.dims = {200, 200, 200}}};
     const auto pending = stage.directory().begin_ingest("large", false).value();
     ASSERT_TRUE(stage.world.upload(pending, info));

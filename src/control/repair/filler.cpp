@@ -47,6 +47,15 @@ struct Filler::Transfer {
     return pulls;
   }
 
+  [[nodiscard]] ExtentId first_untried() const {
+    std::size_t skip = tried;
+    for (const auto& [source, extents] : *sources) {
+      if (skip < extents.ids.size()) return extents.ids[skip];
+      skip -= extents.ids.size();
+    }
+    std::unreachable();
+  }
+
   // At least so many. `tried` comes to include those that were copied ahead.
   [[nodiscard]] std::size_t done() const { return std::max(tried, ahead); }
 
@@ -58,13 +67,15 @@ struct Filler::Transfer {
 };
 
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-               std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, const std::atomic<bool>& stopping,
-               std::function<bool()> current, std::function<Waiting()> others_wait)
+               std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, TakerQueues& queues,
+               const std::atomic<bool>& stopping, std::function<bool()> current,
+               std::function<Waiting()> others_wait)
     : context_(context),
       audit_(audit),
       record_(record),
       copied_(copied),
       slow_links_(slow_links),
+      queues_(queues),
       stopping_(stopping),
       current_(std::move(current)),
       others_wait_(std::move(others_wait)) {}
@@ -190,8 +201,10 @@ Result<Copies> Filler::fill_part(const catalog::Layout& target, const Ranges::Ru
       return copies;
     }
     // There may not be room for all.
-    if (Pulls urgent = copies.most_urgent(pulls); !urgent.empty()) pulls = std::move(urgent);
-    for (const NodeId node : MT_TRY(pull(copies, pulls, target.members.size()))) nodes.erase(node);
+    Pulls urgent = copies.most_urgent(pulls);
+    const auto urgency = urgent.empty() ? TakerQueues::Urgency::others : TakerQueues::Urgency::last_copies;
+    if (!urgent.empty()) pulls = std::move(urgent);
+    for (const NodeId node : MT_TRY(pull(copies, pulls, target.members.size(), urgency))) nodes.erase(node);
     tried.push_back(std::move(pulls));
   }
 }
@@ -213,13 +226,16 @@ Pulls Filler::relay(const Copies& copies, const catalog::Layout& target, const N
   return relayed;
 }
 
-Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t nodes) {
+Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t nodes,
+                             TakerQueues::Urgency urgency) {
   const auto view = context_.view.get();
   const Time start = context_.runtime.now();
   end_ = std::min(end_, start + kTurn);
+  TakerQueues::Round round(queues_, urgency, count_by_taker(pulls));
+  const auto others_wait = [&] { return std::max(others_wait_(), round.others_wait()); };
   const Result<> whole =
-      others_wait_() == Waiting::for_a_first_turn ? slow_links_.put_off(copies, pulls, start) : Result<>();
-  auto calls = context_.calls();
+      others_wait() == Waiting::for_a_first_turn ? slow_links_.put_off(copies, pulls, start) : Result<>();
+  wire::Calls calls(round, context_.runtime);
   std::map<NodeId, Transfer> transfers;
   const auto ask = [&](NodeId node) {
     calls.start(view->peer(node), "version.fill",
@@ -233,6 +249,7 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
   NodeSet gave_up;
   const auto give_up = [&](NodeId node) {
     gave_up.insert(node);
+    round.withdraw(node);
     transfers.erase(node);
   };
   const auto busy = [](const auto& transfer) { return !transfer.second.ended; };
@@ -261,14 +278,22 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
     if (now < check) continue;
     check = now + kCheckInterval;
     if (!current_()) return fail(Code::superseded, "the scan or the cluster has changed");
+    const auto copying = [&](const auto& each) { return busy(each) && !round.waits_for(each.first); };
+    if (std::ranges::none_of(transfers, copying)) brisk_at = now;
     if (now - brisk_at >= kCrawlingTurn) {
-      for (const auto& [node, transfer] : transfers) {
-        if (!transfer.ended) slow_links_.note(copies, node, transfer.next().front().extents.ids.front(), now);
-      }
-      if (others_wait_() != Waiting::none) end_ = std::min(end_, now);
+      for (const auto& [node, transfer] : transfers | std::views::filter(copying))
+        slow_links_.note(copies, node, transfer.first_untried(), now);
+      if (others_wait() != Waiting::none) end_ = std::min(end_, now);
     }
     if (now >= end_ + kLastCalls) break;
-    if (const auto node = straggler(transfers, start))
+    for (auto& [node, transfer] : transfers) {
+      if (transfer.ended || !round.waits_for(node)) continue;
+      const bool gives_way =
+          now >= end_ || (slow_links_.hold_up(copies, node, transfer.first_untried(), now) &&
+                          others_wait() == Waiting::for_a_first_turn);
+      if (gives_way && round.withdraw(node)) transfer.ended = now;
+    }
+    if (const auto node = straggler(transfers, round))
       pass_over(*node, "it copies far more slowly than the others", true);
     // Another job may have found the fault.
     audit_.with([&](const Mirror& mirror) {
@@ -323,19 +348,21 @@ bool Filler::blames_another(NodeId node) const {
   });
 }
 
-std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transfers, Time start) const {
-  const Time now = context_.runtime.now();
-  if (now - start < kPatience || transfers.size() < 2) return std::nullopt;
+// A node that works on many fills gives this one only a part of its time.
+std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transfers,
+                                        const TakerQueues::Round& round) const {
+  if (transfers.size() < 2) return std::nullopt;
   std::vector<double> paces;
   paces.reserve(transfers.size());
   for (const auto& [node, transfer] : transfers)
-    paces.push_back(per_second(transfer.done(), transfer.ended.value_or(now) - start));
+    paces.push_back(per_second(transfer.done(), round.time_on(node)));
   std::ranges::sort(paces);
   for (const auto& [node, transfer] : transfers) {
-    const double at_best =
-        per_second(std::min(transfer.total, transfer.done() + kUnseenExtents), now - start);
-    if (!transfer.ended && at_best < kStragglerPace * paces[paces.size() / 2] && !blames_another(node))
-      return node;
+    const Duration time = round.time_on(node);
+    if (transfer.ended || time < kPatience) continue;
+    const std::size_t at_most = std::min(transfer.total, transfer.done() + kUnseenExtents);
+    const double at_best = per_second(at_most * std::max<std::size_t>(round.fills_on(node), 1), time);
+    if (at_best < kStragglerPace * paces[paces.size() / 2] && !blames_another(node)) return node;
   }
   return std::nullopt;
 }

@@ -7,6 +7,7 @@
 #include "control/repair/planner.h"
 #include "control/repair/replica_audit.h"
 #include "control/repair/slow_links.h"
+#include "control/repair/taker_queues.h"
 
 namespace microtome::control {
 
@@ -32,8 +33,9 @@ class Filler {
 
   // All must outlive it. `current` is asked twice a second, and false ends the turn as `superseded`.
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
-         std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, const std::atomic<bool>& stopping,
-         std::function<bool()> current, std::function<Waiting()> others_wait);
+         std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, TakerQueues& queues,
+         const std::atomic<bool>& stopping, std::function<bool()> current,
+         std::function<Waiting()> others_wait);
 
   // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
   // and found exactly its share. It takes over the last turn's notes, if those still hold.
@@ -47,7 +49,7 @@ class Filler {
                       Census* known = nullptr);
   // One round of that, for a layout of so many `nodes`. Returns the nodes that gave up. Fails as
   // `overloaded`, once the rest is copied, if some extents must wait for a slow link.
-  Result<NodeSet> pull(const Copies& copies, Pulls pulls, std::size_t nodes);
+  Result<NodeSet> pull(const Copies& copies, Pulls pulls, std::size_t nodes, TakerQueues::Urgency urgency);
   [[nodiscard]] bool has_copied() const { return has_copied_; }
   [[nodiscard]] const Spent& spent() const { return spent_; }
 
@@ -70,7 +72,7 @@ class Filler {
   // Returns whether the node can go on.
   bool take_reply(const wire::Calls::Answer& answer, Transfer& transfer);
   [[nodiscard]] std::optional<NodeId> straggler(const std::map<NodeId, Transfer>& transfers,
-                                                Time start) const;
+                                                const TakerQueues::Round& round) const;
   // Whether some other node is passed over on suspicion.
   [[nodiscard]] bool blames_another(NodeId node) const;
   void note_answer(NodeId node, Call call, bool answered);
@@ -81,6 +83,7 @@ class Filler {
   const catalog::ScanRecord& record_;
   std::atomic<std::uint64_t>& copied_;
   SlowLinks& slow_links_;
+  TakerQueues& queues_;
   const std::atomic<bool>& stopping_;
   const std::function<bool()> current_;
   const std::function<Waiting()> others_wait_;

@@ -2,21 +2,22 @@
 
 #include <algorithm>
 
+#include "control/context.h"
+
 namespace microtome::control {
 namespace {
 
 constexpr Duration kMirrorLag = 700ms;  // The time for a job's own writes to reach the planner.
 constexpr int kMaxDoublings = 4;
 constexpr int kFailuresWhenStuck = 4;
-constexpr int kMostLoad = 16;  // Each move can hold one of a node's threads for bulk calls.
-constexpr std::ptrdiff_t kLookAhead = 256;
+constexpr std::size_t kMostListed = 4 * std::size_t{kPartExtents};  // By all moves. It bounds their memory.
 constexpr double kShortOfCopies = 1;  // The least danger of a repair. See Planner::danger.
 
-// A small version's move mostly waits for syncs and round trips, so many can overlap. Four large ones keep a
-// node's disks and link busy.
-int weight_of(const ControllerJob& job) {
-  return static_cast<int>(
-      std::clamp<std::size_t>(job.extents / (job.nodes.size() + 1) / 256, 1, kMostLoad / 4));
+// About how many extents a move lists. A repair lists only those of the holders that are short.
+std::size_t listed_by(const ControllerJob& job) {
+  const std::size_t extents = std::min(job.extents, kPartExtents);
+  if (job.danger < kShortOfCopies) return extents;
+  return std::min(extents, 2 * extents * static_cast<std::size_t>(job.danger) / (job.nodes.size() + 1));
 }
 
 JobQueue::Pool pool_of(ControllerJob::Kind kind) {
@@ -46,28 +47,16 @@ void JobQueue::refill(std::vector<ControllerJob> jobs, Time now) {
   resting_.merge(still_resting);
 }
 
-int JobQueue::busiest(const ControllerJob& job) const {
-  int most = 0;
-  for (const NodeId node : job.nodes) {
-    if (const auto load = loads_.find(node); load != loads_.end()) most = std::max(most, load->second);
-  }
-  return most;
-}
-
 std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {
   const std::scoped_lock lock(mutex_);
   auto& waiting = waiting_[pool];
-  for (auto next = waiting.begin(); next != waiting.end() && next - waiting.begin() < kLookAhead;) {
-    if (busiest(*next) >= kMostLoad) {
-      ++next;
-      continue;
-    }
-    ControllerJob job = std::move(*next);
-    next = waiting.erase(next);
+  while (!waiting.empty() && (pool != Pool::copying || listed_ < kMostListed)) {
+    ControllerJob job = std::move(waiting.front());
+    waiting.pop_front();
     const auto rest = resting_.find({job.kind, job.subject});
     if (rest != resting_.end() && now < rest->second.until) continue;
     if (!running_.try_emplace(job.key(), job.kind).second) continue;
-    for (const NodeId node : job.nodes) loads_[node] += weight_of(job);
+    listed_ += listed_by(job);
     return job;
   }
   return std::nullopt;
@@ -76,10 +65,8 @@ std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {
 bool JobQueue::finish(const ControllerJob& job, const Result<>& outcome, Time now) {
   const std::scoped_lock lock(mutex_);
   running_.erase(job.key());
-  for (const NodeId node : job.nodes) {
-    loads_[node] -= weight_of(job);
-    MT_CHECK(loads_[node] >= 0);
-  }
+  MT_CHECK(listed_ >= listed_by(job));
+  listed_ -= listed_by(job);
   Rest& rest = resting_[{job.kind, job.subject}];
   if (outcome || outcome.error().code == Code::superseded || outcome.error().code == Code::conflict) {
     rest = {now + kMirrorLag};

@@ -21,8 +21,8 @@ class JobQueue {
   // Replaces the waiting jobs. The most dangerous go first, though less so for each turn that they have used
   // up, and those that failed go last.
   void refill(std::vector<ControllerJob> jobs, Time now);
-  // The first job whose key is neither running nor resting, and whose nodes are not too busy with other
-  // moves.
+  // The first job whose key is neither running nor resting. A move starts however busy its nodes are, since
+  // TakerQueues paces each of them.
   std::optional<ControllerJob> take(Pool pool, Time now);
   // A job that keeps failing rests for longer, so that it does not hold up the others.
   // Returns whether this failure is news.
@@ -42,13 +42,11 @@ class JobQueue {
     std::string error;
   };
 
-  [[nodiscard]] int busiest(const ControllerJob& job) const;
-
   mutable std::mutex mutex_;
   std::map<Pool, std::deque<ControllerJob>> waiting_;
   std::map<std::string, ControllerJob::Kind> running_;
   std::map<std::pair<ControllerJob::Kind, std::string>, Rest> resting_;
-  std::map<NodeId, int> loads_;  // The weights of the running moves in which each node takes part.
+  std::size_t listed_ = 0;  // Extents, by the moves that run.
   std::size_t planned_ = 0;
 };
 

@@ -9,6 +9,7 @@
 #include "control/repair/planner.h"
 #include "control/repair/replica_audit.h"
 #include "control/repair/slow_links.h"
+#include "control/repair/taker_queues.h"
 
 namespace microtome::control {
 
@@ -73,6 +74,7 @@ class Jobs {
   const std::atomic<bool>& stopping_;
   std::atomic<std::uint64_t> copied_extents_ = 0;
   SlowLinks slow_links_;
+  TakerQueues taker_queues_{context_.rpc, context_.runtime};
   std::atomic<bool> making_room_ = false;
 };
 

@@ -23,7 +23,8 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       record_(*row_.value.stored(job.id).record),
       holders_(sharers(record_, record_.layout)),
       filler_(
-          context_, audit_, record_, jobs.copied_extents_, jobs.slow_links_, jobs.stopping_,
+          context_, audit_, record_, jobs.copied_extents_, jobs.slow_links_, jobs.taker_queues_,
+          jobs.stopping_,
           [this] {
             const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
             return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
@@ -45,9 +46,8 @@ void Jobs::Place::log_slow_turn(Duration took) const {
   if (took < kSlowTurn || !filler_.has_copied()) return;
   spdlog::info(
       "copying for version {:016x} took {} ms: {} in surveys, {} to announce, {} to switch, and {} in {} "
-      "rounds, in which "
-      "half "
-      "of the takers had ended after {} ms, the busiest had {} extents, and the last {}",
+      "rounds, in which half of the takers had ended after {} ms, the busiest had {} extents, and the last "
+      "{}",
       job_.id, took / 1ms, spent.surveying / 1ms, announcing_ / 1ms, switching_ / 1ms, spent.copying / 1ms,
       spent.rounds, spent.until_half_ended / 1ms, spent.most_extents, spent.last_takers_extents);
 }
@@ -127,7 +127,8 @@ Result<> Jobs::Place::copy_last_copies(Census& census) {
     if (pulls.empty() || !booking_.book(count_by_taker(pulls)).empty()) continue;
     for (const auto& [node, sources] : pulls) row_.value.stored(job_.id).strays->insert(node);
     MT_TRY(jobs_.fenced().save(context_.kv, row_));
-    std::ignore = MT_TRY(filler_.pull(copies, pulls, record_.layout.members.size()));
+    std::ignore =
+        MT_TRY(filler_.pull(copies, pulls, record_.layout.members.size(), TakerQueues::Urgency::last_copies));
   }
   return {};
 }

@@ -14,6 +14,19 @@ void SlowLinks::note(const Copies& copies, NodeId taker, ExtentId extent, Time n
   for (const NodeId source : copies.sound_copies(extent)) slow_until_[{source, taker}] = now + kMemory;
 }
 
+bool SlowLinks::all_slow(const Copies& copies, NodeId taker, ExtentId extent, Time now) const {
+  const auto givers = copies.sound_copies(extent);
+  return !givers.empty() && std::ranges::all_of(givers, [&](NodeId source) {
+    const auto link = slow_until_.find({source, taker});
+    return link != slow_until_.end() && now < link->second;
+  });
+}
+
+bool SlowLinks::hold_up(const Copies& copies, NodeId taker, ExtentId extent, Time now) {
+  const std::scoped_lock lock(mutex_);
+  return all_slow(copies, taker, extent, now);
+}
+
 Result<> SlowLinks::put_off(const Copies& copies, Pulls& pulls, Time now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(slow_until_, [&](const auto& link) { return link.second <= now; });
@@ -21,11 +34,9 @@ Result<> SlowLinks::put_off(const Copies& copies, Pulls& pulls, Time now) {
   bool needed = false;
   Pulls quick;
   for (const auto& [taker, sources] : pulls) {
-    const auto is_slow = [&](NodeId source) { return slow_until_.contains({source, taker}); };
     for (const auto& [source, extents] : sources) {
       for (const ExtentId extent : extents.ids) {
-        if (const auto givers = copies.sound_copies(extent);
-            givers.empty() || !std::ranges::all_of(givers, is_slow)) {
+        if (!all_slow(copies, taker, extent, now)) {
           quick[taker][source].ids.push_back(extent);
         } else {
           needed = true;

@@ -13,10 +13,14 @@ class SlowLinks {
  public:
   // The taker has long waited for the extent.
   void note(const Copies& copies, NodeId taker, ExtentId extent, Time now);
+  // Whether only slow links can bring the extent to the taker.
+  bool hold_up(const Copies& copies, NodeId taker, ExtentId extent, Time now);
   // Removes from `pulls` the extents that only slow links can bring, and fails if there were any.
   Result<> put_off(const Copies& copies, Pulls& pulls, Time now);
 
  private:
+  [[nodiscard]] bool all_slow(const Copies& copies, NodeId taker, ExtentId extent, Time now) const;
+
   std::mutex mutex_;
   std::map<std::pair<NodeId, NodeId>, Time> slow_until_;  // By source and taker.
 };

@@ -1,0 +1,108 @@
+#include "control/repair/taker_queues.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "sim/stage.h"
+
+namespace microtome::control {
+namespace {
+
+using Urgency = TakerQueues::Urgency;
+
+// Nodes that answer only when they are told to. A call's method is the name of its round.
+class TakerQueuesTest : public testing::Test, wire::Rpc {
+ protected:
+  TakerQueues::Round& start(const std::string& name, const ExtentCounts& extents,
+                            Urgency urgency = Urgency::last_copies) {
+    TakerQueues::Round& round = rounds.try_emplace(name, queues_, urgency, extents).first->second;
+    for (const auto& [node, count] : extents) round.call_async({node}, name, {}, 1s, [](const auto&) {});
+    return round;
+  }
+  void start_many(std::size_t count, const ExtentCounts& extents) {
+    for (std::size_t k = 0; k < count; ++k) start(std::to_string(rounds.size()), extents);
+  }
+  void answer_oldest(NodeId node) {
+    auto call = std::move(calls[node].front());
+    calls[node].pop_front();
+    call.second(wire::Message{});
+  }
+
+  std::map<NodeId, std::deque<std::pair<std::string, Done>>> calls;
+
+ private:
+  void call_async(const wire::Peer& peer, const std::string& method, wire::Message /*request*/,
+                  Duration /*timeout*/, Done done) override {
+    calls[peer.id].emplace_back(method, std::move(done));
+  }
+
+  TakerQueues queues_{*this, Runtime::real()};
+
+ protected:
+  std::map<std::string, TakerQueues::Round> rounds;
+};
+
+TEST_F(TakerQueuesTest, AFillWaitsOnlyForItsOwnNode) {
+  start_many(20, {{0, 1000}, {1, 10}});
+  EXPECT_EQ(calls[0].size(), 8U);
+  EXPECT_EQ(calls[1].size(), 16U);
+  const auto& last = start("last", {{0, 1000}, {2, 1000}});
+  EXPECT_TRUE(last.waits_for(0));
+  EXPECT_EQ(last.time_on(0), 0s);
+  EXPECT_EQ(calls[2].size(), 1U);
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].back().first, "8");
+}
+
+TEST_F(TakerQueuesTest, LastCopiesGoFirstAndLeaveOnePlace) {
+  start_many(8, {{0, 1000}});
+  start("drain", {{0, 1000}}, Urgency::others);
+  start("growth", {{0, 1000}}, Urgency::others);
+  EXPECT_EQ(start("repair", {{0, 1000}}).others_wait(), Waiting::for_another_turn);
+  EXPECT_EQ(rounds.at("drain").others_wait(), Waiting::for_a_first_turn);
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].back().first, "repair");
+  for (int k = 0; k < 7; ++k) answer_oldest(0);
+  EXPECT_EQ(calls[0].back().first, "drain");
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].back().first, "growth");
+}
+
+TEST_F(TakerQueuesTest, ARoundThatEndsGivesUpItsPlacesOnce) {
+  start_many(12, {{0, 1000}});
+  rounds.erase("8");
+  EXPECT_TRUE(rounds.at("9").withdraw(0));
+  EXPECT_FALSE(rounds.at("1").withdraw(0));
+  rounds.erase("0");
+  EXPECT_EQ(calls[0].back().first, "10");
+  answer_oldest(0);
+  EXPECT_TRUE(rounds.at("11").waits_for(0));
+}
+
+// Node 1 takes its share of every scan, and is slow. The others must not wait for it.
+TEST(Repair, KeepsTheOtherTakersBusyBesideASlowOne) {
+  sim::play(5, [](sim::Stage& stage) {
+    stage.start_all();
+    std::vector<catalog::ScanRecord> records(40);
+    for (int number = 0; auto& record : records) record = stage.ingest(std::to_string(number++));
+    stage.world.machines[1].ailments.write_time = 5s;
+    for (const NodeId node : {1, 2}) {
+      sim::Machine& machine = stage.world.machines[node];
+      for (const auto& record : records) {
+        std::erase_if(machine.disks.extents.at(record.id()),
+                      [&](ExtentId extent) { return record.placement()->holders(extent).contains(0); });
+      }
+      ++machine.loss_stamp;
+      machine.harmed = stage.clock.now();
+    }
+    stage.clock.sleep(6s);
+    for (const auto& record : records) {
+      EXPECT_EQ(stage.world.machines[2].disks.extents.at(record.id()).size(),
+                sim::share_of(record, record.layout, 2).size());
+    }
+  });
+}
+
+}  // namespace
+}  // namespace microtome::control
