@@ -47,7 +47,7 @@ OF_A_SCAN = {
     "scan.hints": ("read", {"names": ["a"]}),
     "scan.open": ("read", NAME),
     "scan.state": ("read", NAME),
-    "token.link": ("read", NAME | {"version": 1, "life_s": 60}),
+    "token.link": ("read", NAME | {"version": 1, "life_s": 3600}),
     "version.lacks": ("read", {"scan": "a", "nonce": 1}),
     "draft.remove": ("ingest", NAME),
     "draft.save": ("ingest", INGEST),
