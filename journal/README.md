@@ -192,6 +192,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Several grants, groups, and a role that only adds](grants.md)
 - [An audit trail that can be searched, and outlasts the cluster](audit-trail.md)
 - [DICOMweb](dicomweb.md)
+- [Signing on by OpenID Connect](sign-on.md)
 - [Sealing TLS records ourselves](tls-records.md)
 - [Ending a reader's access](ending-access.md)
 - [What browsers trust](what-browsers-trust.md)
