@@ -21,10 +21,6 @@ constexpr Duration kFirstCheckpoint = 10s;
 constexpr Duration kCheckpointPeriod = 30s;
 constexpr Duration kFreshFor = 10s;  // A confirmation that is older at the end is repeated.
 constexpr int kMostSetbacks = 3;     // In a row, with no gain between them.
-// One thread cannot write both copies to the sockets as fast as the others encode them.
-constexpr std::size_t kMostSenders = 4;
-// Up to this size, new threads and connections would cost more than they gain.
-constexpr std::uint64_t kSmallScanBytes = 4 * kMiB;
 
 std::uint64_t sealed_extents(const catalog::DraftProgress& progress) {
   std::uint64_t count = 0;
@@ -326,16 +322,10 @@ Result<std::optional<ScanInfo>> Upload::run(catalog::PendingIngest& ingest) {
   MT_TRY(patiently(options.stop, [&] { return draft.load(*directory); }));
   if (draft.in_catalog() && options.on_draft) options.on_draft(draft.info());
 
-  const bool small =
-      blank.volume.frames() * box_bytes(blank.volume.type, {{}, blank.volume.dims}) <= kSmallScanBytes;
+  const std::vector<wire::Rpc*> senders = MT_TRY(parts.senders.get(parts.credentials));
   const Time patience_ends = Clock::now() + catalog::kIngestPatience;
   for (int setbacks = 1;; ++setbacks) {
     const catalog::Roster roster = MT_TRY(parts.host->opener().recent_roster(*directory, ingest.layout));
-    std::vector<std::unique_ptr<wire::Rpc>> threads;
-    std::vector<wire::Rpc*> senders;
-    if (small) senders.push_back(parts.rpc.get());
-    while (!small && senders.size() < std::min(ingest.layout.members.size(), kMostSenders))
-      senders.push_back(threads.emplace_back(MT_TRY(wire::Rpc::start(parts.credentials))).get());
     Uploader uploader(senders, ingest, blank, roster, options.memory_bytes / 12, rewinds());
 
     const std::uint64_t sealed_before = sealed_extents(draft.progress());

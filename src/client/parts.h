@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "catalog/directory.h"
+#include "client/senders.h"
 #include "client/viewer_host.h"
 #include "ops/engine.h"
 
@@ -13,6 +14,7 @@ namespace microtome {
 struct Client::Parts {
   wire::Credentials credentials;
   std::unique_ptr<wire::Rpc> rpc;
+  client::Senders senders;
   std::unique_ptr<catalog::Directory> directory;
   std::unique_ptr<ops::Engine> engine;
   std::unique_ptr<client::ViewerHost> host;

@@ -408,7 +408,9 @@ bool is_dicom(const Path& path) {
 }
 
 Result<Reader> open_dicom(const Opening& opening) {
+  constexpr std::size_t kManyFrames = 4096;
   Contents contents = MT_TRY(read_headers(opening));
+  const std::size_t frames = contents.frames.size();
   std::vector<Stack> stacks = dicom::make_stacks(std::move(contents.frames));
   opening.series = dicom::list_series(stacks);
   Reader reader;
@@ -434,7 +436,8 @@ Result<Reader> open_dicom(const Opening& opening) {
   reader.heeds_order = true;  // Where positions leave the option nothing to decide, they place each slice.
   std::vector<Frame> slices = MT_TRY(choose_moments(opening, std::move(stacks[chosen]), volume));
   stacks.clear();
-  (void)tidy_heap();  // The ingest needs the memory that sorting took.
+  // The ingest needs the memory that sorting so many took. Tidying holds up every other thread.
+  if (frames >= kManyFrames) (void)tidy_heap();
   MT_TRY(check_one_study(opening.path, slices, volume));
   // Some anonymisers give each file a new UID, so this is no reason to refuse.
   if (std::ranges::any_of(slices,
