@@ -128,7 +128,7 @@ Result<> TokenBook::merge(const std::vector<Grant>& grants, const std::vector<Gr
   if (!lock) return fail(Code::unavailable, "an earlier save of the tokens has not ended");
   if (store_ != nullptr && loss_stamp_ != store_->loss_stamp()) {
     loss_stamp_ = store_->loss_stamp();
-    for (const auto& [key, text] : store_->notes()) {
+    for (const auto& [key, text] : store_->notes_under(kNote)) {
       if (key == kNote) recall(text);
     }
     unsaved_ = true;

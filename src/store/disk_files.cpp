@@ -196,8 +196,9 @@ std::vector<Result<Bytes>> Disk::read_files(std::span<const Path> paths) {
   std::vector<Result<Bytes>> contents(paths.size());
   std::vector<Operation> reads(paths.size());
   std::vector<std::int64_t> sizes(paths.size());
+  auto files = files_.open_all(paths);
   for (std::size_t i = 0; i < paths.size(); ++i) {
-    auto file = files_.open(paths[i]);
+    auto& file = files[i];
     if (!file) {
       contents[i] = std::unexpected(file.error());
       continue;

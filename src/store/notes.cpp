@@ -8,7 +8,7 @@ namespace microtome::store {
 namespace {
 
 constexpr std::size_t kCopies = 2;
-constexpr std::size_t kReadBatch = 16;
+constexpr std::size_t kReadBatch = 32;
 
 // A key may be any text, so its file is named by a hash.
 struct KeyHash {
@@ -30,12 +30,13 @@ Result<> Notes::put(const std::string& key, const std::string& value) {
   const std::lock_guard lock(mutex_of(hash.file_name()));
   std::size_t copies = 0;
   std::size_t healthy = 0;
+  std::vector<Disk*> others;
   Error error{Code::unavailable, "no disk of the node can be written"};
   for (std::size_t i = 0; i < disks_.size(); ++i) {
     Disk& disk = disks_[(hash.words[3] % disks_.size() + i) % disks_.size()];
     if (!disk.changeable()) continue;
     if (copies == kCopies) {
-      std::ignore = remove_from(disk, hash.file_name());  // A copy from when another disk was out of use.
+      others.push_back(&disk);
       continue;
     }
     const bool was_healthy = disk.state() == Disk::State::ok;
@@ -50,6 +51,8 @@ Result<> Notes::put(const std::string& key, const std::string& value) {
     // A disk that this write found hung is not owed a copy.
     if (written || (was_healthy && error.code != Code::unavailable)) ++healthy;
   }
+  // A copy from when another disk was out of use.
+  std::ignore = remove_from(std::move(others), hash.file_name());
   if (copies < std::clamp<std::size_t>(healthy, 1, kCopies)) return std::unexpected(error);
   return {};
 }
@@ -57,10 +60,25 @@ Result<> Notes::put(const std::string& key, const std::string& value) {
 Result<> Notes::remove(const std::string& key) {
   const KeyHash hash(key);
   const std::lock_guard lock(mutex_of(hash.file_name()));
-  Result<> outcome;
+  std::vector<Disk*> disks;
   for (Disk& disk : disks_) {
-    if (!disk.changeable()) continue;
-    if (auto removed = remove_from(disk, hash.file_name()); !removed) outcome = std::move(removed);
+    if (disk.changeable()) disks.push_back(&disk);
+  }
+  return remove_from(std::move(disks), hash.file_name());
+}
+
+Result<> Notes::remove_from(std::vector<Disk*> disks, const std::string& name) {
+  if (disks.empty()) return {};
+  const auto holders = try_at_once(context_.file_calls, [&files = *context_.files, disks, name]() mutable {
+    std::erase_if(disks, [&](const Disk* disk) {
+      const auto found = files.change_stamp(disk->notes_folder() / name);
+      return !found && found.error().code == Code::not_found;
+    });
+    return disks;
+  });
+  Result<> outcome;
+  for (Disk* disk : holders.value_or(disks)) {
+    if (auto removed = remove_from(*disk, name); !removed) outcome = std::move(removed);
   }
   return outcome;
 }
@@ -74,7 +92,7 @@ Result<> Notes::remove_from(Disk& disk, const std::string& name) {
   return disk.files().sync_folder(disk.notes_folder());
 }
 
-std::vector<std::pair<std::string, std::string>> Notes::all() {
+void Notes::refresh() {
   const std::lock_guard lock(mutex_);
   std::vector<std::future<Result<>>> rereads;
   for (Disk& disk : disks_) {
@@ -91,11 +109,15 @@ std::vector<std::pair<std::string, std::string>> Notes::all() {
   }
   // A shelf that could not be read stays as it was, and is tried again next time.
   for (const auto& each : rereads) each.wait();
+}
 
+std::vector<std::pair<std::string, std::string>> Notes::under(std::string_view prefix) {
+  refresh();
+  const std::lock_guard lock(mutex_);
   std::vector<std::pair<std::string, std::string>> notes;
   for (const Shelf& shelf : shelves_) {
     for (const auto& [name, copy] : shelf.copies) {
-      if (copy.note) notes.emplace_back(copy.note->key, copy.note->value);
+      if (copy.note && copy.note->key.starts_with(prefix)) notes.emplace_back(copy.note->key, copy.note->value);
     }
   }
   return notes;
@@ -145,14 +167,20 @@ Result<> Notes::scrub(Disk& disk, const std::string& name, const Copy& known) {
 
 Result<> Notes::reread(Disk& disk, Shelf& shelf) {
   Shelf fresh{.stamp = MT_TRY(disk.files().change_stamp(disk.notes_folder()))};
+  const Path folder = disk.notes_folder();
+  std::vector<std::string> names = MT_TRY(disk.files().list(folder));
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".note"); });
+  std::ranges::sort(names);
+  const auto stamps = disk.files().change_stamps(folder, names);
   std::vector<Path> changed;
-  for (const std::string& name : MT_TRY(disk.files().list(disk.notes_folder()))) {
-    if (!name.ends_with(".note")) continue;
-    const std::uint64_t stamp = disk.files().change_stamp(disk.notes_folder() / name).value_or(0);
-    const auto known = shelf.copies.find(name);
-    const bool same = known != shelf.copies.end() && known->second.stamp == stamp;
-    fresh.copies[name] = same ? known->second : Copy{.stamp = stamp};
-    if (!same) changed.push_back(disk.notes_folder() / name);
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    auto known = shelf.copies.find(names[i]);
+    if (known != shelf.copies.end() && known->second.stamp == stamps[i]) {
+      fresh.copies.insert(fresh.copies.end(), shelf.copies.extract(known));
+    } else {
+      fresh.copies.try_emplace(fresh.copies.end(), names[i], stamps[i]);
+      changed.push_back(folder / names[i]);
+    }
   }
   for (std::size_t first = 0; first < changed.size(); first += kReadBatch) {
     const auto paths = std::span(changed).subspan(first, std::min(kReadBatch, changed.size() - first));

@@ -15,8 +15,10 @@ class Notes {
   // As in Store.
   Result<> put(const std::string& key, const std::string& value);
   Result<> remove(const std::string& key);
-  std::vector<std::pair<std::string, std::string>> all();
-  // Whether the last call of `all` could list and read the disk's notes.
+  std::vector<std::pair<std::string, std::string>> under(std::string_view prefix);
+  // Reads the files that have changed, as `under` does first.
+  void refresh();
+  // Whether the last `refresh` could list and read the disk's notes.
   bool all_read(const Disk& disk);
 
   // What was last read from one file. A file is read again only when it has changed.
@@ -39,6 +41,8 @@ class Notes {
     return key_mutexes_.at(std::hash<std::string>()(name) % key_mutexes_.size());
   }
   Result<> reread(Disk& disk, Shelf& shelf);
+  // Takes the note off those of the disks that have it.
+  Result<> remove_from(std::vector<Disk*> disks, const std::string& name);
   Result<> remove_from(Disk& disk, const std::string& name);
 
   Context& context_;

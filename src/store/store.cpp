@@ -274,7 +274,8 @@ class DiskStore final : public Store {
   }
 
   bool all_disks_listed() override {
-    notes();
+    refresh();
+    notes_.refresh();
     return !may_have_overlooked_disks() && std::ranges::all_of(own_disks(), [&](Disk& disk) {
       return notes_.all_read(disk) && disk.listed() && !context_.mounts.covered(disk.root()) &&
              DiskRecords::files_of(disk).has_value();
@@ -291,9 +292,9 @@ class DiskStore final : public Store {
     return notes_.put(key, value);
   }
   Result<> remove_note(const std::string& key) override { return notes_.remove(key); }
-  std::vector<std::pair<std::string, std::string>> notes() override {
+  std::vector<std::pair<std::string, std::string>> notes_under(std::string_view prefix) override {
     refresh();
-    return notes_.all();
+    return notes_.under(prefix);
   }
 
   Records& records() override { return records_; }

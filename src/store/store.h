@@ -237,8 +237,9 @@ class Store {
   // Small named records, each synced on more than one disk where there is one.
   virtual Result<> put_note(const std::string& key, const std::string& value) = 0;
   virtual Result<> remove_note(const std::string& key) = 0;
-  // Every intact copy's (key, value). Copies differ if a disk missed an update.
-  virtual std::vector<std::pair<std::string, std::string>> notes() = 0;
+  // The (key, value) of every intact copy whose key starts so. Copies differ if a disk missed an update.
+  virtual std::vector<std::pair<std::string, std::string>> notes_under(std::string_view prefix) = 0;
+  std::vector<std::pair<std::string, std::string>> notes() { return notes_under(""); }
 
   // `remove` leaves a version's record alone.
   virtual Records& records() = 0;

@@ -36,6 +36,47 @@ std::invoke_result_t<Call> WatchedFiles::watch(const Path& path, Call call) {
   return file_error(ETIMEDOUT, path);
 }
 
+// So many seeks of a busy hard disk do not look like a hang.
+template <class Item, class Call>
+std::vector<std::invoke_result_t<Call, const Item&>> WatchedFiles::watch_each(const Path& path, std::span<const Item> items, Call call) {
+  using Outcomes = std::vector<std::invoke_result_t<Call, const Item&>>;
+  constexpr std::size_t kAtOnce = 32;
+  Outcomes all;
+  all.reserve(items.size());
+  while (all.size() < items.size()) {
+    const auto some = items.subspan(all.size(), std::min(kAtOnce, items.size() - all.size()));
+    auto outcomes = watch(path, [call, own = std::vector(some.begin(), some.end())]() -> Result<Outcomes> {
+      Outcomes each;
+      std::ranges::transform(own, std::back_inserter(each), call);
+      return each;
+    });
+    if (!outcomes) outcomes = Outcomes(some.size(), std::unexpected(outcomes.error()));
+    std::ranges::move(*outcomes, std::back_inserter(all));
+  }
+  return all;
+}
+
+std::vector<std::uint64_t> WatchedFiles::change_stamps(const Path& folder, std::span<const std::string> names) {
+  const auto look = [this, folder](const std::string& name) { return files_.change_stamp(folder / name); };
+  std::vector<std::uint64_t> stamps;
+  for (const auto& stamp : watch_each(folder, names, look)) stamps.push_back(stamp.value_or(0));
+  return stamps;
+}
+
+std::vector<Result<std::shared_ptr<File>>> WatchedFiles::open_all(std::span<const Path> paths) {
+  if (paths.empty()) return {};
+  using Files = std::vector<Result<std::shared_ptr<File>>>;
+  auto opened = std::make_unique<Files>(watch_each(paths.front(), paths, [this](const Path& path) { return files_.open(path); }));
+  const std::shared_ptr<Files> owner(opened.release(), [&closers = closers_](Files* all) {
+    closers.submit([last = std::unique_ptr<Files>(all)] {});
+  });
+  Files files = *owner;
+  for (auto& file : files) {
+    if (file) *file = std::shared_ptr<File>(owner, file->get());
+  }
+  return files;
+}
+
 Result<std::shared_ptr<File>> WatchedFiles::adopt(Result<std::shared_ptr<File>> file) {
   if (!file) return file;
   File* const opened = file->get();

@@ -41,6 +41,11 @@ class WatchedFiles final : public FileSystem {
   // Lets go of the lock, and waits for that as for any call.
   void unlock(FolderLockPtr lock);
 
+  // These two hand many files to a thread at once. A file that cannot be looked at has the stamp 0.
+  // Files that are opened together are closed together.
+  std::vector<std::uint64_t> change_stamps(const Path& folder, std::span<const std::string> names);
+  std::vector<Result<std::shared_ptr<File>>> open_all(std::span<const Path> paths);
+
   Result<> sync(const std::shared_ptr<File>& file, const Path& path);
   Result<std::shared_ptr<File>> open(const Path& path) override;
   Result<std::shared_ptr<File>> create(const Path& path) override;
@@ -64,6 +69,9 @@ class WatchedFiles final : public FileSystem {
   // `call` may outlive its caller, so it owns what it uses.
   template <class Call>
   std::invoke_result_t<Call> watch(const Path& path, Call call);
+  // The outcome of `call` for each item.
+  template <class Item, class Call>
+  std::vector<std::invoke_result_t<Call, const Item&>> watch_each(const Path& path, std::span<const Item> items, Call call);
 
   FileSystem& files_;
   Pool& workers_;

@@ -35,8 +35,7 @@ store::DiskList DiskLists::tell(std::set<std::string> addresses) {
 }
 
 void DiskLists::install(wire::Router& router, store::Store& store) {
-  for (const auto& [key, text] : store.notes()) {
-    if (!key.starts_with(kNotePrefix)) continue;
+  for (const auto& [key, text] : store.notes_under(kNotePrefix)) {
     const auto list = decode<store::DiskList>(parse_json(text).value_or(Json()));
     if (list && list->stamp_ms > kept_[key].stamp_ms) kept_[key] = *list;
   }

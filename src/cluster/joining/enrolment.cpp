@@ -48,7 +48,7 @@ Enrolment::Enrolment(const Path& dir, catalog::Kv& kv, wire::Rpc& rpc, Cluster c
 
 void Enrolment::keep_on(store::Store& store) {
   store_ = &store;
-  for (const auto& [key, text] : store.notes()) {
+  for (const auto& [key, text] : store.notes_under(kNote)) {
     if (key != kNote) continue;
     saved_ = std::max(saved_, decode<UsedIds>(parse_json(text).value_or(Json())).value_or(UsedIds()).below);
   }

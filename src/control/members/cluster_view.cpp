@@ -153,7 +153,7 @@ void SharedView::recall() {
   };
   if (store_ != nullptr) {
     loss_stamp_ = store_->loss_stamp();
-    for (const auto& [key, text] : store_->notes()) {
+    for (const auto& [key, text] : store_->notes_under(kRosterNote)) {
       if (key == kRosterNote) add(text);
     }
   }

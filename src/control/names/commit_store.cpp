@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
+#include <unordered_set>
 
+#include "base/parallel.h"
 #include "control/context.h"
 
 namespace microtome::control {
@@ -15,6 +18,8 @@ constexpr const char* kFenceKey = "fence";
 constexpr const char* kSparedKey = "spared-disks";
 constexpr std::ptrdiff_t kMostDiscarded = 4096;
 constexpr std::size_t kPageCommitRecords = 4096;
+constexpr std::size_t kParsedAtOnce = 1024;
+constexpr std::size_t kParsers = 8;
 
 void extend(Fence& fence, const Fence& more) {
   for (const auto list : {&Fence::swept, &Fence::discarded}) {
@@ -117,35 +122,48 @@ Result<> CommitStore::check_sight() const {
   return fail(Code::unavailable, "this node has not read the disks that keep its commit records");
 }
 
-CommitStore::Paths CommitStore::load() {
-  const auto disks = store_.status();
+void CommitStore::load_spared() {
   Spared spared;
-  for (auto& [key, text] : store_.notes()) {
-    if (key == kSparedKey) {
-      const Spared copy = parse_row<Spared>({key, text}).value_or(Row<Spared>()).value;
-      if (copy.serial > spared.serial) spared = copy;
-      if (copy.serial == spared.serial && copy.disks != spared.disks) spared.disks.clear();
-    }
-    if (key == kFenceKey) {
-      auto fence = parse_row<Fence>({key, text});
-      const std::scoped_lock lock(mutex_);
-      if (fence) extend(fence_, fence->value);
-    }
-    if (!key.starts_with(kNotePrefix)) continue;
-    const auto commit = parse_row<CommitRecord>({key, text});
-    if (!commit || commit->value.format != kFormat) {
-      spdlog::warn("ignoring the unreadable note {}", key);
-      continue;
-    }
-    Kept found{commit->value.rank(), std::move(text)};
-    const std::scoped_lock lock(mutex_);
-    const auto [kept, first] = kept_.try_emplace(commit->value.name, found);
-    if (kept->second.rank < found.rank) kept->second = std::move(found);
+  for (const auto& [key, text] : store_.notes_under(kSparedKey)) {
+    const Spared copy = parse_row<Spared>({key, text}).value_or(Row<Spared>()).value;
+    if (copy.serial > spared.serial) spared = copy;
+    if (copy.serial == spared.serial && copy.disks != spared.disks) spared.disks.clear();
   }
   spared_ = {std::max(spared_.serial, spared.serial), spared.disks};
-  if (sight_ != Sight::all)
-    sight_ = std::max(sight_.load(), std::min(sight_of(disks), sight_of(store_.status())));
-  return unread_among(disks);
+}
+
+std::size_t CommitStore::load_fence() {
+  const auto notes = store_.notes_under(kFenceKey);
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, text] : notes) {
+    if (const auto fence = parse_row<Fence>({key, text})) extend(fence_, fence->value);
+  }
+  return std::ranges::count(notes | std::views::values, dump(fence_));
+}
+
+// Parsing takes most of the time, so each text is parsed once, and not at all if it is known.
+void CommitStore::load_commits(const Copies& copies) {
+  std::unordered_set<std::string_view> known;
+  for (const auto& [name, kept] : kept_) known.insert(kept.text);
+  std::vector<const Copies::value_type*> news;
+  for (const auto& copy : copies) {
+    if (!known.contains(copy.first)) news.push_back(&copy);
+  }
+  const std::size_t batches = (news.size() + kParsedAtOnce - 1) / kParsedAtOnce;
+  parallel_each(batches, batches > 1 ? std::min(kParsers, std::size_t{usable_cores()}) : 0, [&](std::size_t batch) {
+    for (const auto* copy : news | std::views::drop(batch * kParsedAtOnce) | std::views::take(kParsedAtOnce)) {
+      const auto& [text, found] = *copy;
+      const auto commit = parse_row<CommitRecord>({std::string(found.key), std::string(text)});
+      if (!commit || commit->value.format != kFormat) {
+        spdlog::warn("ignoring the unreadable note {}", found.key);
+        continue;
+      }
+      Kept next{commit->value.rank(), std::string(text)};
+      const std::scoped_lock lock(mutex_);
+      const auto [kept, first] = kept_.try_emplace(commit->value.name);
+      if (first || kept->second.rank < next.rank) kept->second = std::move(next);
+    }
+  });
 }
 
 void CommitStore::note_spared(const Paths& unread) {
@@ -154,7 +172,7 @@ void CommitStore::note_spared(const Paths& unread) {
 }
 
 Result<> CommitStore::fence_off(const Fence& more) {
-  const std::scoped_lock writing(writing_);
+  const auto alone = stop_writers();
   Fence next = fence_;
   extend(next, more);
   MT_TRY(store_.put_note(kFenceKey, dump(next)));
@@ -163,15 +181,19 @@ Result<> CommitStore::fence_off(const Fence& more) {
   return {};
 }
 
+std::optional<CommitStore::Kept> CommitStore::kept(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = kept_.find(name);
+  return found == kept_.end() ? std::nullopt : std::optional(found->second);
+}
+
 Result<Json> CommitStore::offer(const CommitRecord& commit, bool first) {
-  const std::scoped_lock writing(writing_);
+  const std::scoped_lock turn(writing(commit.name));
   Kept next{commit.rank(), dump(commit)};
-  const auto found = kept_.find(commit.name);
-  if (found != kept_.end() && found->second.rank >= next.rank) {
-    const Kept& kept = found->second;
-    const bool differs = kept.rank == next.rank && kept.text != next.text &&
-                         Json(Json::parse(kept.text).get<CommitRecord>().record) != Json(commit.record);
-    return Json{{"rank", kept.rank}, {"differs", differs}};
+  if (const auto old = kept(commit.name); old && old->rank >= next.rank) {
+    const bool differs = old->rank == next.rank && old->text != next.text &&
+                         Json(Json::parse(old->text).get<CommitRecord>().record) != Json(commit.record);
+    return Json{{"rank", old->rank}, {"differs", differs}};
   }
   if (first && commit.record && std::ranges::count(fence_.swept, commit.record->id()) > 0)
     return Json{{"discarded", true}};
@@ -188,33 +210,45 @@ bool CommitStore::keeps_below(const std::string& name, const Rank& rank) {
 }
 
 void CommitStore::mend() {
-  const std::scoped_lock writing(writing_);
-  const Paths unread = load();
-  const auto notes = store_.notes();
-  const std::multiset<std::pair<std::string, std::string>> on_disk(notes.begin(), notes.end());
-  const std::size_t wanted =
-      std::ranges::count_if(store_.status(), &store::DiskStatus::changeable) > 1 ? 2 : 1;
-  if (const std::string fence = dump(fence_);
-      !fence_.swept.empty() && on_disk.count({kFenceKey, fence}) < wanted)
-    std::ignore = store_.put_note(kFenceKey, fence);
-  on_one_disk_.clear();
-  for (const auto& [name, kept] : kept_) {
-    const std::string key = note_key(name);
-    const std::size_t copies = on_disk.count({key, kept.text});
-    if (copies == 0 && !store_.put_note(key, kept.text)) return;
-    if (copies > 0 && copies < wanted) on_one_disk_.push_back(name);
-  }
-  note_spared(unread);
+  const auto alone = stop_writers();
+  const auto disks = store_.status();
+  load_spared();
+  const std::size_t fences = load_fence();
+  const auto notes = store_.notes_under(kNotePrefix);
+  Copies copies(notes.size());
+  for (const auto& [key, text] : notes) ++copies.try_emplace(text, key).first->second.count;
+  load_commits(copies);
+  const auto disks_after = store_.status();
+  if (sight_ != Sight::all) sight_ = std::max(sight_.load(), std::min(sight_of(disks), sight_of(disks_after)));
+
+  const std::size_t wanted = std::ranges::count_if(disks_after, &store::DiskStatus::changeable) > 1 ? 2 : 1;
+  if (!fence_.swept.empty() && fences < wanted) std::ignore = store_.put_note(kFenceKey, dump(fence_));
+  std::vector<std::string> on_one_disk;
+  const bool whole = std::ranges::all_of(kept_, [&](const auto& one) {
+    const auto& [name, kept] = one;
+    const auto found = copies.find(kept.text);
+    if (found == copies.end()) return store_.put_note(note_key(name), kept.text).has_value();
+    if (found->second.count < wanted) on_one_disk.push_back(name);
+    return true;
+  });
+  if (whole) note_spared(unread_among(disks));
+  const std::scoped_lock lock(mutex_);
+  on_one_disk_ = std::move(on_one_disk);
 }
 
 void CommitStore::spread_some() {
   constexpr int kNotesAtOnce = 32;
   for (int written = 0; written < kNotesAtOnce; ++written) {
-    const std::unique_lock writing(writing_, std::try_to_lock);  // Its holder may be waiting for a hung disk.
-    if (!writing || on_one_disk_.empty()) return;
-    const std::string& name = on_one_disk_.back();
-    if (!store_.put_note(note_key(name), kept_.at(name).text)) return;
-    on_one_disk_.pop_back();
+    std::unique_lock lock(mutex_);
+    if (on_one_disk_.empty()) return;
+    const std::string name = on_one_disk_.back();
+    const std::unique_lock turn(writing(name), std::try_to_lock);  // Its holder may wait for a hung disk.
+    if (!turn) return;
+    const std::string text = kept_.at(name).text;
+    lock.unlock();
+    if (!store_.put_note(note_key(name), text)) return;
+    lock.lock();
+    on_one_disk_.pop_back();  // Only `mend` changes it otherwise, and that needs the turn.
   }
 }
 
@@ -251,11 +285,10 @@ RankPage CommitStore::list(const NameRange& names) {
 
 Json CommitStore::get(const std::vector<std::string>& names) {
   Json commits = Json::array();
-  const std::scoped_lock writing(writing_);
   for (const auto& name : names) {
-    const auto found = kept_.find(name);
-    if (found != kept_.end() && found->second.rank >= records_.rank_of(name)) {
-      commits.push_back(Json::parse(found->second.text));
+    const std::scoped_lock turn(writing(name));
+    if (const auto found = kept(name); found && found->rank >= records_.rank_of(name)) {
+      commits.push_back(Json::parse(found->text));
     } else if (const auto recorded = records_.newest(name)) {
       commits.push_back(*recorded);
     }

@@ -1,9 +1,11 @@
 // The commit records that this node keeps, as notes in its store.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <unordered_map>
 
 #include "control/names/version_records.h"
 
@@ -76,6 +78,12 @@ class CommitStore {
   // How many of its commit records the disks have shown in this run. A note is on two of them.
   enum class Sight : std::uint8_t { none, some, all };
 
+  struct OnDisks {
+    std::string_view key;
+    std::size_t count = 0;
+  };
+  using Copies = std::unordered_map<std::string_view, OnDisks>;  // By a note's text.
+
   using Paths = std::multiset<std::string>;
 
   // The disks that hold no commit record that is needed. A disk that could not be written keeps an older copy
@@ -86,10 +94,16 @@ class CommitStore {
     NLOHMANN_DEFINE_TYPE_INTRUSIVE(Spared, serial, disks)
   };
 
+  // Held while a note is written. Each name has one, so that the syncs of many overlap.
+  std::mutex& writing(const std::string& name) { return writing_.at(name_hash(name) % writing_.size()); }
+  std::vector<std::unique_lock<std::mutex>> stop_writers() { return {writing_.begin(), writing_.end()}; }
+  std::optional<Kept> kept(const std::string& name);
   [[nodiscard]] Sight sight_of(const std::vector<store::DiskStatus>& disks) const;
   [[nodiscard]] Result<> check_sight() const;
-  // Returns the disks that it could not read.
-  Paths load();
+  // These take in what the disks have.
+  void load_spared();
+  std::size_t load_fence();  // Returns how many disks have all of it.
+  void load_commits(const Copies& copies);
   void note_spared(const Paths& unread);
   Result<> fence_off(const Fence& more);
   RankPage ranks(const std::vector<std::string>& names);
@@ -102,12 +116,12 @@ class CommitStore {
   std::atomic<Standing> standing_ = Standing::settled;
   std::atomic<Sight> sight_ = Sight::none;
   std::atomic<bool> unread_given_up_ = false;
-  std::mutex writing_;  // Held while a note is written. Taken before `mutex_`.
-  std::mutex mutex_;    // `kept_` and `fence_` change only under both.
+  std::array<std::mutex, 16> writing_;  // Taken before `mutex_`.
+  std::mutex mutex_;  // An entry of `kept_` changes only under this and its name's. `fence_` needs all.
   std::map<std::string, Kept> kept_;
   Fence fence_;
-  Spared spared_;                         // Under `writing_`, as is the next.
-  std::vector<std::string> on_one_disk_;  // Names.
+  Spared spared_;                         // Under all of `writing_`.
+  std::vector<std::string> on_one_disk_;  // Names. Under `mutex_`.
 };
 
 }  // namespace microtome::control

@@ -138,9 +138,10 @@ class Store final : public store::Store {
     return {};
   }
 
-  std::vector<std::pair<std::string, std::string>> notes() override {
+  std::vector<std::pair<std::string, std::string>> notes_under(std::string_view prefix) override {
     std::multimap<std::string, std::string> all(machine_.disks.notes.begin(), machine_.disks.notes.end());
     all.insert(machine_.disks.frozen_notes.begin(), machine_.disks.frozen_notes.end());
+    std::erase_if(all, [&](const auto& note) { return !note.first.starts_with(prefix); });
     return {all.begin(), all.end()};
   }
 
