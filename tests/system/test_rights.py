@@ -29,6 +29,7 @@ CALLS = {
         tiles.load token.create token.list token.notify token.revoke""",
     "node": """audit.flush audit.keep audit.list audit.offer audit.read
         catalog.found catalog.invite catalog.meet catalog.pending catalog.read catalog.room
+        catalog.members catalog.register
         controller.make_room controller.page_end controller.report controller.search
         controller.statuses controller.succeed controller.vouch holdings.audit holdings.claim holdings.discard
         holdings.room holdings.shortfall holdings.trim marker.fence marker.fenced marker.fences

@@ -23,6 +23,11 @@ RelayedKv::RelayedKv(wire::Router& router, const Context& direct, CatalogHosts h
       relayed_pending_(direct.runtime, [this] {
         auto relayed = relay("catalog.pending", Json::object(), {1, 5 * kNextHostAfter, kPendingTime});
         return relayed ? *std::move(relayed) : own_pending_.get();
+      }),
+      own_members_(direct.runtime, [this]() -> Result<Json> {
+        Json members = Json::array();
+        for (const auto& row : MT_TRY(read_rows<Member>(direct_.kv, key::kMembers))) members.push_back(row.value);
+        return Json{{"members", std::move(members)}};
       }) {
   serve(router, "catalog.read", wire::Role::node, wire::Lane::control,
         [&direct](const wire::Principal&, const Json& in) -> Result<Json> {
@@ -32,6 +37,32 @@ RelayedKv::RelayedKv(wire::Router& router, const Context& direct, CatalogHosts h
         });
   serve(router, "catalog.pending", wire::Role::node, wire::Lane::control,
         [this](const wire::Principal&, const Json&) { return own_pending_.get(); });
+  serve(router, "catalog.members", wire::Role::node, wire::Lane::control,
+        [this](const wire::Principal&, const Json&) { return own_members_.get(); });
+  serve(router, "catalog.register", wire::Role::node, wire::Lane::control,
+        [&direct](const wire::Principal&, const Json& in) -> Result<Json> {
+          const Member member = in.at("member");
+          const Row<Member> row{key::member(member.id), member, in.at("modified")};
+          return Json{{"stored", MT_TRY(Change().put(row).attempt(direct.kv))}};
+        });
+}
+
+Result<> RelayedKv::read_members() {
+  const auto reply = relay_patiently("catalog.members", Json::object());
+  if (!reply) return direct_.read_members();
+  direct_.view.merge(MT_TRY(decode<std::vector<Member>>(MT_TRY(*reply).value("members", Json()))));
+  return {};
+}
+
+Result<> RelayedKv::put_member(const Row<Member>& row) {
+  const auto reply = relay_patiently("catalog.register", {{"member", row.value}, {"modified", row.modified}});
+  if (!reply) return Change().put(row).commit(direct_.kv);
+  if (!MT_TRY(*reply).value("stored", false)) return fail(Code::conflict, "a rival change to the catalog won");
+  return {};
+}
+
+Result<std::vector<catalog::Entry>> RelayedKv::glance(const std::string& key) {
+  return hosts_().empty() ? peek({key}) : read({key});
 }
 
 Result<Json> RelayedKv::read_pending() const {
@@ -71,6 +102,12 @@ Result<catalog::Revision> RelayedKv::commit(const catalog::Transaction& transact
   auto revision = direct_.kv.commit(transaction);
   if (revision) epoch_ = direct_.kv.epoch();
   return revision;
+}
+
+std::optional<Result<Json>> RelayedKv::relay_patiently(const std::string& method, const Json& fields) {
+  auto reply = relay(method, fields, {1, kRelayTime, kPendingTime});
+  if (reply && !*reply && reply->error().code == Code::invalid) return std::nullopt;
+  return reply;
 }
 
 std::optional<Result<Json>> RelayedKv::relay(const std::string& method, const Json& fields,

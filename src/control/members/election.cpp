@@ -111,7 +111,7 @@ Result<> Election::register_self(bool has_disk) {
   next_registration_ = context_.runtime.now() + kRegistrationInterval;
   // Every node asks at a start, and members that are swamped by their handshakes may never become ready.
   auto row = MT_TRY(read_row<Member>(relayed_, key::member(self_.id)));
-  MT_TRY(context_.discover_members());
+  if (context_.view.get()->members.at(self_.id).duty == Duty::unregistered) MT_TRY(relayed_.read_members());
   Member member = self_;
   Member last = row.exists() ? row.value : context_.view.get()->members.at(self_.id);
   if (!row.exists() && !has_disk && !last.lost) last = as_others_recall(last);
@@ -124,7 +124,7 @@ Result<> Election::register_self(bool has_disk) {
   member.lost = last.lost;
   member.awaited = last.awaited;
   member.returns = last.returns;
-  if (std::exchange(row.value, member) != member) MT_TRY(Change().put(row).commit(context_.kv));
+  if (std::exchange(row.value, member) != member) MT_TRY(relayed_.put_member(row));
   context_.view.merge({member});
   registered_ = true;
   return {};
@@ -155,7 +155,7 @@ Duration Election::turn() const {
 }
 
 Result<> Election::campaign() {
-  const auto entries = MT_TRY(context_.kv.peek({key::kPulse}));
+  const auto entries = MT_TRY(relayed_.glance(key::kPulse));
   Row<NodeId> pulse{key::kPulse, kAnyNode};
   if (!entries.empty()) {
     pulse.modified = entries.front().modified;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "control/controller.h"
+#include "control/kv/relay.h"
 
 namespace microtome::control {
 
@@ -13,7 +14,7 @@ namespace microtome::control {
 class Election {
  public:
   // `relayed` reads the same catalog through the nodes that run its members.
-  Election(const Context& context, catalog::Kv& relayed, std::string address,
+  Election(const Context& context, RelayedKv& relayed, std::string address,
            std::optional<std::uint32_t> rack)
       : context_(context), relayed_(relayed), self_{context.self, std::move(address)}, rack_(rack) {}
   ~Election() { resign(); }
@@ -43,7 +44,7 @@ class Election {
   [[nodiscard]] std::optional<NodeId> predecessor() const;
 
   const Context& context_;
-  catalog::Kv& relayed_;
+  RelayedKv& relayed_;
   const Member self_;
   const std::optional<std::uint32_t> rack_;  // See AgentOptions.
   std::atomic<bool> registered_ = false;
