@@ -135,9 +135,10 @@ Result<Filter> Filter::parse(std::string_view contains, std::span<const std::str
     if (value.size() > kMaxValueBytes)
       return fail(Code::invalid, "a filter's value may have at most {} bytes", kMaxValueBytes);
     const auto dates = MT_TRY(dates_of(key, lowered(value)));
+    const bool respelt = dates || is_date_key(key) || (key.ends_with("_uid") && value.contains(','));
     filter.conditions_.push_back({.key = key == "*" ? "" : key,
                                   .pattern = lowered(value),
-                                  .literal = lowered(longest_literal(value)),
+                                  .literal = respelt ? "" : lowered(longest_literal(value)),
                                   .dates = dates});
   }
   return filter;

@@ -20,7 +20,7 @@ class Filter {
   struct Condition {
     std::string key;  // Empty for the name and any attribute.
     std::string pattern;
-    std::string literal;             // Text that any value which fits must hold, if there is no key.
+    std::string literal;             // Text that any value which fits must hold.
     std::optional<DateRange> dates;  // In place of the pattern.
 
     // An empty value stands for an absent one.

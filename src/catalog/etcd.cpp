@@ -27,6 +27,7 @@ constexpr Duration kHashTimeout = 10s;
 constexpr std::size_t kRowsInPart = 2048;
 constexpr std::size_t kMaxSteps = 128;  // Of a transaction.
 constexpr std::size_t kMaxRoundKeys = 64;
+constexpr std::size_t kFewKeys = 4;
 
 std::unexpected<Error> catalog_failed(const Error& error) {
   return fail(error.code, "the catalog {} ({})",
@@ -55,12 +56,13 @@ class EtcdKv final : public Kv {
 
   Result<std::vector<Entry>> read(const Range& range) override {
     const bool one_key = range.to.empty() && range.modified_after == 0;
-    if (one_key) return read_with_barrier(range.from);
+    if (one_key) return read_with_barrier({&range.from, 1});
     return read_after_barrier([&](const Ask& ask) { return ask(etcd::range_request(range)); });
   }
 
   Result<std::vector<Entry>> read_keys(std::span<const std::string> keys) override {
     if (keys.empty()) return std::vector<Entry>();
+    if (keys.size() <= kFewKeys) return read_with_barrier(keys);
     return read_after_barrier(std::bind_front(read_each, keys));
   }
 
@@ -108,13 +110,15 @@ class EtcdKv final : public Kv {
     return MT_TRY(barrier(Clock::now() + kRequestTimeout))->endpoint;
   }
 
-  // etcd runs the read in its apply loop, so it is only for single keys.
-  Result<std::vector<Entry>> read_with_barrier(const std::string& key) {
-    const auto passed = barrier(Clock::now() + kReadBarrierTimeout, key);
+  // etcd runs the read in its apply loop, so it is only for a few keys.
+  Result<std::vector<Entry>> read_with_barrier(std::span<const std::string> keys) {
+    const auto passed = barrier(Clock::now() + kReadBarrierTimeout, keys);
     if (!passed) return catalog_failed(passed.error());
     std::vector<Entry> own;
-    std::ranges::copy_if((*passed)->entries, std::back_inserter(own),
-                         [&](const Entry& entry) { return entry.key == key; });
+    for (const std::string& key : keys) {
+      std::ranges::copy_if((*passed)->entries, std::back_inserter(own),
+                           [&](const Entry& entry) { return entry.key == key; });
+    }
     return own;
   }
 
@@ -144,16 +148,17 @@ class EtcdKv final : public Kv {
   // Waits for a barrier that began after this call. One is in flight at a time, and all who arrive
   // meanwhile share the next, so a crowd costs etcd one connection and few requests. It gives up at
   // `soonest`, unless a quorum has been seen since.
-  Result<std::shared_ptr<const Passed>> barrier(Time soonest,
-                                                const std::optional<std::string>& key = std::nullopt) {
+  Result<std::shared_ptr<const Passed>> barrier(Time soonest, std::span<const std::string> keys = {}) {
     const auto deadline = [&, latest = Clock::now() + kLongestBarrier] {
       return std::clamp(quorum_seen_at() + kReadBarrierTimeout, soonest, latest);
     };
     std::unique_lock lock(mutex_);
     while (Clock::now() < deadline()) {
-      if (!open_round_ || open_round_->keys.size() == kMaxRoundKeys) open_round_ = std::make_shared<Round>();
+      if (!open_round_ || open_round_->keys.size() + keys.size() > kMaxRoundKeys) open_round_ = std::make_shared<Round>();
       const auto round = open_round_;
-      if (key && std::ranges::count(round->keys, *key) == 0) round->keys.push_back(*key);
+      for (const std::string& key : keys) {
+        if (std::ranges::count(round->keys, key) == 0) round->keys.push_back(key);
+      }
       while (!round->ended && in_flight_ && Clock::now() < deadline()) finished_.wait_until(lock, deadline());
       if (!round->ended && !in_flight_) MT_TRY(send(*round, deadline, lock));
       if (round->passed) return round->passed;

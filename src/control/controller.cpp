@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/kv/read_ahead.h"
 #include "control/members/decisions.h"
 #include "control/recovery/continuity.h"
 #include "control/recovery/rebuild.h"
@@ -17,9 +18,14 @@ constexpr Duration kTick = 500ms;
 constexpr Duration kStartTick = 20ms;
 constexpr Duration kAuditTime = 10s;
 constexpr Duration kIsolationTime = 5s;
+constexpr Duration kSharingPatience = 100ms;  // The most that a search waits for the assurance of others.
 constexpr std::size_t kViewsPerHeartbeat = 64;
 constexpr std::size_t kLargeCatalog = 1024;  // Names. `status` waits for their load, rather than repeat it.
 constexpr std::size_t kDropsPerTransaction = 60;
+
+std::unexpected<Error> doubt() {
+  return fail(Code::unavailable, "the catalog has not been compared with the commit records");
+}
 
 CatalogState state_of(const Mirror& mirror) {
   if (!mirror.sound()) return CatalogState::behind;
@@ -49,6 +55,7 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
       jobs_(context, audit_, term, stopping_),
       orphan_scan_(context, audit_, term),
       rollout_(context, audit_, term_),
+      assurance_(context.runtime, [this] { return vouch({}); }, kSharingPatience),
       last_company_(context.runtime.now()) {
   for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
     for (int k = 0; k < JobQueue::workers(pool); ++k)
@@ -68,28 +75,26 @@ Controller::~Controller() {
 }
 
 // Brings the mirror up to date.
-Result<> Controller::confirm_term() {
+Result<> Controller::confirm_term(catalog::Revision least_pulse) {
   if (!loaded_) return fail(Code::unavailable, "the controller is starting");
   std::ignore = MT_TRY(audit_.follow(Freshness::linearizable));
+  ReadAhead ahead(context_);
+  if (least_pulse != 0) MT_TRY(ahead.fetch({term_.key, key::kPulse}));
   // A successor drops changes that this mirror has not seen.
-  const auto term = MT_TRY(read_row<NodeId>(context_.kv, term_.key));
+  const auto term = MT_TRY(read_row<NodeId>(ahead, term_.key));
   if (term.modified != term_.modified || term.value != term_.value) {
     return fail(Code::unavailable, "this node is no longer the controller");
   }
   if (!audit_.with(std::mem_fn(&Mirror::sound)))
     return fail(Code::unavailable, "the catalog is being rebuilt");
+  if (least_pulse != 0 && MT_TRY(read_row<Json>(ahead, key::kPulse)).modified < least_pulse) return doubt();
   return {};
 }
 
 // A copy from before the last pulse lacks that pulse, and a later one comes back in another epoch.
 Result<Assurance> Controller::vouch(const std::vector<std::string>& names) {
-  const auto doubt = [] {
-    return fail(Code::unavailable, "the catalog has not been compared with the commit records");
-  };
   if (!audit_.with(std::mem_fn(&Mirror::proven))) return doubt();
-  const catalog::Revision pulse = pulse_;
-  MT_TRY(confirm_term());
-  if (MT_TRY(read_row<Json>(context_.kv, key::kPulse)).modified < pulse) return doubt();
+  MT_TRY(confirm_term(pulse_));
   return audit_.with([&](Mirror& mirror) -> Result<Assurance> {
     mirror.enter(context_.kv.epoch());
     if (!mirror.proven) return doubt();
@@ -103,7 +108,7 @@ Result<Assurance> Controller::vouch(const std::vector<std::string>& names) {
 }
 
 Result<Candidates> Controller::search(const Search& search) {
-  const std::uint64_t epoch = MT_TRY(vouch({})).epoch;
+  const std::uint64_t epoch = MT_TRY(assurance_.get()).epoch;
   const Selection selection = MT_TRY(Selection::of(search));
   return Candidates{epoch, audit_.search_index().find(search, selection)};
 }
@@ -124,7 +129,7 @@ Result<Json> Controller::report(const LiveNodes& live) {
   Json repair = queue_.progress();
   repair["copied_extents"] = jobs_.copied_extents();
   repair["without_room"] = 0;
-  audit_.for_each_scan([&](const Mirror& mirror, const std::string& name, const ScanState& scan) {
+  audit_.for_each_in(&Mirror::attention, [&](const Mirror& mirror, const std::string& name, const ScanState& scan) {
     const auto drains = [&](const catalog::Layout::Member& placed) {
       return mirror.members.contains(placed.node) &&
              mirror.members.at(placed.node).value.duty == Duty::draining;

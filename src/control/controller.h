@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "control/kv/shared_read.h"
 #include "control/loop.h"
 #include "control/members/rollout.h"
 #include "control/names/search.h"
@@ -42,7 +43,7 @@ class Controller {
   catalog::Revision followed() { return audit_.followed(); }
 
  private:
-  Result<> confirm_term();
+  Result<> confirm_term(catalog::Revision least_pulse = 0);
   Duration heartbeat();
   void note_liveness(const NodeSet& asked, const LiveNodes& answered);
   void spread_view(const LiveNodes& answered);
@@ -71,6 +72,7 @@ class Controller {
   OrphanScan orphan_scan_;
   Rollout rollout_;
   JobQueue queue_;
+  SharedRead<Result<Assurance>> assurance_;  // About no name, for searches.
   Time last_company_;                      // The heartbeat's own.
   std::optional<ClockComparison> clocks_;  // The same.
   std::string last_refusal_;               // The inspector's own.

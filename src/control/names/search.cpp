@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/kv/read_ahead.h"
 #include "control/names/names.h"
 #include "control/names/versions.h"
 #include "control/names/witnesses.h"
@@ -34,48 +35,57 @@ Result<> scan_entries(const Context& context, const Search& search, const PageEn
   return {};
 }
 
-// Visits the controller's candidates, and moves the search past them. False if the controller cannot tell.
-Result<bool> scan_by_controller(const Context& context, Search& search, const Visit& visit) {
+enum class Scanned : std::uint8_t {
+  in_part,  // The controller cannot tell.
+  entries,
+  nothing,  // The controller has vouched that there is no candidate, so no entry was read.
+};
+
+// Visits the controller's candidates, and moves the search past them.
+Result<Scanned> scan_by_controller(const Context& context, Search& search, const Visit& visit) {
   const NodeId controller = context.view.last_heartbeat().controller;
-  if (controller == kAnyNode) return false;
-  while (true) {
+  if (controller == kAnyNode) return Scanned::in_part;
+  for (bool first = true;; first = false) {
     const auto replies = context.ask<Candidates>({controller}, "controller.search", search, kSearchTime);
-    if (replies.empty() || replies.at(controller).epoch != context.kv.epoch()) return false;
+    if (replies.empty() || replies.at(controller).epoch != context.kv.epoch()) return Scanned::in_part;
     const std::vector<std::string>& names = replies.at(controller).names;
+    if (first && names.empty()) return Scanned::nothing;
     std::vector<std::string> keys(names.size());
     std::ranges::transform(names, keys.begin(), key::scan);
     const auto entries = MT_TRY(context.kv.read_keys(keys));
     MT_TRY(check_entries(context.kv, entries));
     for (const catalog::Entry& entry : entries) {
-      if (!MT_TRY(visit(entry))) return true;
+      if (!MT_TRY(visit(entry))) return Scanned::entries;
     }
-    if (names.size() < search.limit) return true;
+    if (names.size() < search.limit) return Scanned::entries;
     search.after = names.back();
     search.limit = std::max(search.limit, 128U);
   }
 }
 
 // Visits at least the entries that the search wants, in order, until `visit` returns false.
-Result<> scan_candidates(const Context& context, Search search, const Visit& visit) {
+Result<Scanned> scan_candidates(const Context& context, Search search, const Visit& visit) {
   ++search.limit;  // One more tells whether there is another page.
   if (search.contains.empty() && search.where.empty() && !search.deleted && search.former_import == 0) {
     PageEnd hint;
     if (const NodeId controller = context.view.last_heartbeat().controller; controller != kAnyNode)
       hint = context.ask<PageEnd>({controller}, "controller.page_end", search, kHintTime)[controller];
-    return scan_entries(context, search, hint, visit);
+    MT_TRY(scan_entries(context, search, hint, visit));
+    return Scanned::entries;
   }
   // Reading every entry can take minutes, so the controller is asked again after each stretch of them.
-  while (!MT_TRY(scan_by_controller(context, search, visit))) {
+  for (bool first = true;; first = false) {
+    if (const Scanned scanned = MT_TRY(scan_by_controller(context, search, visit)); scanned != Scanned::in_part)
+      return first ? scanned : Scanned::entries;
     std::size_t visited = 0;
     std::string last_key;
     MT_TRY(scan_entries(context, search, {}, [&](const catalog::Entry& entry) -> Result<bool> {
       last_key = entry.key;
       return MT_TRY(visit(entry)) && ++visited < kEntriesInStretch;
     }));
-    if (visited < kEntriesInStretch) break;
+    if (visited < kEntriesInStretch) return Scanned::entries;
     search.after = last_key.substr(key::scan("").size());
   }
-  return {};
 }
 
 }  // namespace
@@ -107,9 +117,11 @@ bool Selection::takes(const catalog::ScanRecord& record) const {
 
 Result<Found> find_names(const Context& context, const Prefixes& prefixes, Search search,
                          const Selection& selection) {
-  const auto meta = MT_TRY(read_sound_meta(context));
+  ReadAhead ahead(context);
+  MT_TRY(ahead.fetch({key::kMeta, key::kRuns}));
+  const auto meta = MT_TRY(read_sound_meta(ahead.context()));
   const std::uint64_t epoch = context.kv.epoch();
-  const auto runs = read_row<Runs>(context.kv, key::kRuns);
+  const auto runs = read_row<Runs>(ahead, key::kRuns);
   Found found;
   std::size_t bytes = 0;
   const Visit collect = [&](const catalog::Entry& entry) -> Result<bool> {
@@ -123,10 +135,12 @@ Result<Found> find_names(const Context& context, const Prefixes& prefixes, Searc
     return !found.more;
   };
   std::size_t searched = 0;
+  bool read_entries = false;
   for (; searched < prefixes.size() && !found.more; ++searched) {
     search.prefix = prefixes[searched];
-    MT_TRY(scan_candidates(context, search, collect));
+    read_entries |= MT_TRY(scan_candidates(context, search, collect)) != Scanned::nothing;
   }
+  if (!read_entries) return found;
   // Metadata replicas speak only for the names that are listed, and not for one that the catalog has
   // forgotten.
   const bool unbroken = runs && etcd_ran_continuously(context, runs->value, kRunsTime);

@@ -179,8 +179,8 @@ class SearchIndex::Block {
     const auto fits = [&](std::string_view value) { return condition.fits(value); };
     if (!condition.key.empty()) {
       const auto column = attributes_.find(condition.key);
-      if (column != attributes_.end()) return column->second.rows_where(fits);
-      return fits("") ? Rows().set() : Rows();
+      if (column == attributes_.end()) return fits("") ? Rows().set() : Rows();
+      return column->second.may_contain(condition.literal) ? column->second.rows_where(fits) : Rows();
     }
     Rows rows;
     if (folded_names_.may_contain(condition.literal)) rows = folded_names_.rows_where(fits);

@@ -50,12 +50,15 @@ NodeSet Jobs::present(NodeSet nodes) {
 }
 
 Result<> Jobs::replicate_again(const std::string& name) {
-  const bool lost =
-      audit_.with([&](Mirror& mirror) { return std::exchange(mirror.scans.at(name).commit_lost, false); });
+  const auto [lost, unfinished] = audit_.with([&](Mirror& mirror) {
+    ScanState& scan = mirror.scans.at(name);
+    return std::pair(std::exchange(scan.commit_lost, false), !scan.replicated);
+  });
+  // Reading finishes a change, if its maker has not. The planner then judges the replicas that it got.
   auto row = read_name(context_, name);
-  const auto replicated = !row            ? std::unexpected(row.error())
-                          : row->exists() ? replicate(context_, *row)
-                                          : true;
+  const auto replicated = !row                                     ? std::unexpected(row.error())
+                          : row->exists() && (lost || !unfinished) ? replicate(context_, *row)
+                                                                   : true;
   if (replicated && *replicated) return {};
   audit_.with([&](Mirror& mirror) {
     mirror.scans.at(name).commit_lost |= lost;

@@ -69,6 +69,7 @@ void place(Mirror& mirror, const std::string& subject, const catalog::ScanRecord
     if (record != nullptr)
       scan.holders = placement != nullptr ? placement->nodes() : record->placement()->nodes();
     scan.missing.clear();
+    mirror.incomplete.erase(subject);
     scan.spares.clear();
     scan.stall.reset();
     mirror.reaudit(subject);
@@ -89,17 +90,22 @@ void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
     if (commit.stored(id) != &old.record) continue;
     const std::string subject = deleted_subject(commit.name, id);
     const auto where = entry.whereabouts.find(id);
+    ScanState& scan = mirror.scans[subject];
+    mirror.totals.count(scan, -1);
     place(mirror, subject, &old.record, where == entry.whereabouts.end() ? Whereabouts() : where->second,
           now);
-    mirror.scans[subject].rank = commit.rank();
-    mirror.scans[subject].deleted_stamp_ms = old.stamp_ms;
+    scan.rank = commit.rank();
+    scan.deleted_stamp_ms = old.stamp_ms;
+    mirror.totals.count(scan, 1);
   }
   for (const Deletion& one : before) {
     if (commit.stored(one.id) != nullptr && !commit.is_current(one.id)) continue;
     const std::string subject = deleted_subject(commit.name, one.id);
     note_stored(mirror, subject, mirror.scan(subject), std::nullopt);
     mirror.by_serial.erase(mirror.scan(subject).serial);
+    mirror.totals.count(mirror.scan(subject), -1);
     mirror.attention.erase(subject);
+    mirror.incomplete.erase(subject);
     mirror.scans.erase(subject);
   }
 }
@@ -115,6 +121,20 @@ bool ScanState::may_be_mended() const {
   for (const auto& [node, count] : missing) copies += count;
   const auto unexpected = [&](const auto& spare) { return !std::ranges::binary_search(strays, spare.first); };
   return copies > 0 && (copies != layout->copies() * lost_extents || std::ranges::any_of(spares, unexpected));
+}
+
+void Totals::count(const ScanState& scan, int sign) {
+  const auto add = [sign](auto& counts, const auto& key) {
+    const auto entry = counts.try_emplace(key).first;
+    if ((entry->second += sign) == 0) counts.erase(entry);
+  };
+  for (const NodeId node : scan.replicas) add(replicas, node);
+  if (!scan.layout) return;
+  (scan.deleted_stamp_ms ? deleted_versions : scans) += sign;
+  if (!scan.deleted_stamp_ms) extents += std::int64_t{sign} * scan.extents;
+  add(layouts, scan.layout);
+  if (scan.target) add(targets, scan.target);
+  for (const NodeId node : scan.holders) add(holders, node);
 }
 
 bool NodeState::pass_over(Time now) {
@@ -146,7 +166,12 @@ Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
     pending.erase(key);
     garbage.erase(key);
   } else if (key.starts_with(key::kScans)) {
-    apply_scan(MT_TRY(parse_row<ScanEntry>(entry)).value, now);
+    ScanEntry scan = MT_TRY(parse_row<ScanEntry>(entry)).value;
+    const bool new_name = !scans.contains(scan.commit.name);
+    apply_scan(scan, now);
+    // Behind a name that appears while the mirror follows there is no earlier state for a search to want.
+    // Otherwise each search of an import would help to finish every commit in flight.
+    if (new_name && proven && !std::exchange(scan.replicated, true)) search_index.put(scan);
   } else if (key.starts_with(key::kPending)) {
     pending[key] = {MT_TRY(parse_row<Pending>(entry)), now};
   } else if (key.starts_with(key::kGarbage)) {
@@ -166,6 +191,7 @@ Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
 void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placement* placement) {
   const CommitRecord& commit = entry.commit;
   ScanState& scan = scans[commit.name];
+  totals.count(scan, -1);
   scan.replicated = entry.replicated && !commit.renaming();
   for (const VersionId id : std::exchange(scan.ended, commit.ended)) unlist(ended_by, id, commit.name);
   for (const VersionId id : scan.ended) ended_by.emplace(id, commit.name);
@@ -181,6 +207,7 @@ void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placeme
         placement);
   if (std::exchange(scan.rank, commit.rank()).layout_epoch != commit.rank().layout_epoch)
     reaudit(commit.name);
+  totals.count(scan, 1);
   place_deleted(*this, entry, now);
 }
 

@@ -134,6 +134,22 @@ struct PlanningPass {
   std::map<NodeId, std::uint64_t> lacked;  // The extents so far that each node is waiting for.
 };
 
+// Sums over all subjects, which follow each change, so that `status` need not visit those that are whole.
+// No map has an entry of 0.
+struct Totals {
+  // Adds the subject with a `sign` of 1, and takes it out with -1.
+  void count(const ScanState& scan, int sign);
+
+  std::int64_t scans = 0;
+  std::int64_t deleted_versions = 0;
+  std::int64_t extents = 0;  // Of the scans.
+  // These give the number of subjects that have each.
+  std::map<std::shared_ptr<const catalog::Layout>, std::int64_t> layouts;
+  std::map<std::shared_ptr<const catalog::Layout>, std::int64_t> targets;
+  std::map<NodeId, std::int64_t> holders;
+  std::map<NodeId, std::int64_t> replicas;
+};
+
 struct Mirror {
   // Takes in one key of the catalog. An empty value is a deletion.
   Result<> apply(const catalog::Entry& entry, Time now);
@@ -174,7 +190,9 @@ struct Mirror {
   std::map<std::string, Aged<Pending>> pending;            // By key, aged from the last renewal.
   std::map<std::string, Aged<Garbage>> garbage;            // By key, aged from first sight.
   std::map<NodeId, NodeState> nodes;
-  // These five follow `scans`, and spare a pass over it.
+  // These follow `scans`, and spare a pass over it.
+  Totals totals;
+  std::set<std::string> incomplete;  // Every subject with extents `missing`, and some that had them.
   SearchIndex search_index;
   std::unordered_map<std::uint64_t, Rank> ranks_by_hash;
   std::unordered_multimap<VersionId, std::string> stored_by;

@@ -74,7 +74,7 @@ Result<> ReplicaAudit::load_commits(const NodeSet& nodes) {
                       });
 }
 
-void ReplicaAudit::for_each_scan(const std::function<void(Mirror&, const std::string&, ScanState&)>& visit) {
+void ReplicaAudit::for_each_scan(const ScanVisitor& visit) {
   for (std::string from;;) {
     const std::scoped_lock lock(mutex_);
     auto next = mirror_.scans.lower_bound(from);
@@ -85,9 +85,22 @@ void ReplicaAudit::for_each_scan(const std::function<void(Mirror&, const std::st
   }
 }
 
+void ReplicaAudit::for_each_in(std::set<std::string> Mirror::*subjects, const ScanVisitor& visit) {
+  for (std::string from;;) {
+    const std::scoped_lock lock(mutex_);
+    const std::set<std::string>& all = mirror_.*subjects;
+    auto next = all.lower_bound(from);
+    for (std::size_t visited = 0; next != all.end() && visited < kScansAtOnce; ++next, ++visited)
+      visit(mirror_, *next, mirror_.scan(*next));
+    if (next == all.end()) return;
+    from = *next;
+  }
+}
+
 // One read is one snapshot, so whatever is no newer than the last snapshot's newest has been applied.
 Result<std::vector<catalog::Entry>> ReplicaAudit::follow(Freshness freshness) {
-  const auto range = catalog::Range::under(key::kChanges);
+  auto range = catalog::Range::under(key::kChanges);
+  if (freshness == Freshness::linearizable) range.modified_after = followed();
   auto changes = MT_TRY(freshness == Freshness::any ? context_.kv.peek(range) : context_.kv.read(range));
   MT_TRY(check_entries(context_.kv, changes));
   const std::scoped_lock lock(mutex_);
@@ -143,6 +156,8 @@ void ReplicaAudit::record(NodeId node, const Batch& batch, const AuditReply& rep
     if (name == mirror_.by_serial.end()) continue;
     ScanState& scan = mirror_.scans.at(name->second);
     const bool lacks = note_count(scan.missing, node, reply.missing[k]);
+    if (lacks) mirror_.incomplete.insert(name->second);
+    if (scan.missing.empty()) mirror_.incomplete.erase(name->second);
     if (note_count(scan.spares, node, reply.spares[k]) || lacks) mirror_.attention.insert(name->second);
   }
 }

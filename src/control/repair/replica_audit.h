@@ -46,13 +46,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tally, scans, extents, under_rep
 // The controller keeps one. Without a controller, `status` makes one for itself. Thread-safe.
 class ReplicaAudit {
  public:
+  using ScanVisitor = std::function<void(Mirror&, const std::string& subject, ScanState&)>;
+
   explicit ReplicaAudit(const Context& context) : context_(context) {}
 
   // Reads the whole catalog, which is already past `revision`. Older changes are not followed.
   Result<> load(catalog::Revision revision = 0);
   // For when the catalog is out of reach or unsound.
   Result<> load_commits(const NodeSet& nodes);
-  // Applies what has changed since, and returns the entries under change/.
+  // Applies what has changed since, and returns the entries under change/. A linearizable call leaves out
+  // those that an earlier call has applied.
   Result<std::vector<catalog::Entry>> follow(Freshness freshness);
 
   catalog::Revision followed() {
@@ -74,7 +77,9 @@ class ReplicaAudit {
   }
   // Runs `visit` on every subject. It lets go of the lock now and then, so that a large catalog holds up no
   // heartbeat.
-  void for_each_scan(const std::function<void(Mirror&, const std::string& subject, ScanState&)>& visit);
+  void for_each_scan(const ScanVisitor& visit);
+  // The same for the subjects in one of the mirror's sets.
+  void for_each_in(std::set<std::string> Mirror::*subjects, const ScanVisitor& visit);
   SearchIndex::Snapshot search_index() {
     return with([](Mirror& mirror) { return mirror.search_index.snapshot(); });
   }

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <unordered_set>
+#include <ranges>
 
 #include "control/repair/replica_audit.h"
 
@@ -235,7 +235,7 @@ void add_deleted(Tally& tally, const Condition& condition, bool unassessed, cons
   }
 }
 
-// Counts what needs no call. A whole version costs it no more than a look at its layout and its replicas.
+// Counts what needs no call.
 class Counter {
  public:
   Counter(Tally& tally, const Attendance& nodes, const ClusterView& view)
@@ -249,17 +249,29 @@ class Counter {
     }
   }
 
-  void count(const Mirror& mirror, const std::string& name, const ScanState& scan) {
-    for (const NodeId node : scan.replicas) {
-      if (replicas_.insert(node).second) tally_.in_use.insert(node);
+  // Returns whether a version can be short of copies though its audits found nothing missing.
+  bool count_totals(const Totals& totals) {
+    tally_.scans = totals.scans;
+    tally_.deleted_versions = totals.deleted_versions;
+    tally_.extents = totals.extents;
+    for (const auto& [node, count] : totals.replicas) tally_.in_use.insert(node);
+    for (const auto& [target, count] : totals.targets) {
+      tally_.moving_scans += count;
+      tally_.in_use.merge(nodes_of(*target));
     }
+    bool lacks_copy = false;
+    for (const auto& [layout, count] : totals.layouts) {
+      tally_.in_use.merge(nodes_of(*layout));
+      check_racks(tally_, view_, *layout);
+      if (lacks_third_rack(view_, *layout)) tally_.scans_in_two_racks += count;
+      lacks_copy |= layout->copies() < view_.settings.copies;
+    }
+    return lacks_copy || !std::ranges::includes(nodes_.present, totals.holders | std::views::keys);
+  }
+
+  void note_if_degraded(const Mirror& mirror, const std::string& name, const ScanState& scan) {
     if (!scan.layout) return;
-    ++(scan.deleted_stamp_ms ? tally_.deleted_versions : tally_.scans);
-    tally_.extents += scan.deleted_stamp_ms ? 0 : scan.extents;
-    tally_.moving_scans += scan.target ? 1 : 0;
-    if (scan.target) tally_.in_use.merge(nodes_of(*scan.target));
     const LayoutFacts& layout = facts_of(scan.layout);
-    tally_.scans_in_two_racks += layout.in_two_racks ? 1 : 0;
     std::vector<NodeId> absent;
     if (!layout.absent.empty())
       std::ranges::set_intersection(scan.holders, layout.absent, std::back_inserter(absent));
@@ -280,7 +292,6 @@ class Counter {
  private:
   struct LayoutFacts {
     std::vector<NodeId> absent;
-    bool in_two_racks = false;
     bool lacks_copy = false;
   };
 
@@ -288,10 +299,7 @@ class Counter {
     const auto [known, first] = layouts_.try_emplace(layout, LayoutFacts{});
     LayoutFacts& facts = known->second;
     if (!first) return facts;
-    tally_.in_use.merge(nodes_of(*layout));
-    check_racks(tally_, view_, *layout);
     std::ranges::set_difference(layout->nodes(), nodes_.present, std::back_inserter(facts.absent));
-    facts.in_two_racks = lacks_third_rack(view_, *layout);
     facts.lacks_copy = layout->copies() < view_.settings.copies;
     return facts;
   }
@@ -299,7 +307,6 @@ class Counter {
   Tally& tally_;
   const Attendance& nodes_;
   const ClusterView& view_;
-  std::unordered_set<NodeId> replicas_;
   std::unordered_map<std::shared_ptr<const catalog::Layout>, LayoutFacts> layouts_;
   std::deque<DegradedScan> degraded_;
 };
@@ -313,11 +320,13 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
   const Attendance nodes = take_attendance(*view, live, tally.unaudited);
   Shares shares;
   Counter counter(tally, nodes, *view);
-  // In this order, a version that is committed or expires meanwhile may be counted twice, and is never left
-  // out.
-  with([&](const Mirror& mirror) { counter.count_pending(mirror, context_.runtime.now()); });
-  for_each_scan(std::bind_front(&Counter::count, &counter));
-  tally.garbage_versions = with([](const Mirror& mirror) { return mirror.garbage.size(); });
+  const bool any_may_be_short = with([&](const Mirror& mirror) {
+    counter.count_pending(mirror, context_.runtime.now());
+    tally.garbage_versions = mirror.garbage.size();
+    return counter.count_totals(mirror.totals);
+  });
+  const ScanVisitor note = std::bind_front(&Counter::note_if_degraded, &counter);
+  any_may_be_short ? for_each_scan(note) : for_each_in(&Mirror::incomplete, note);
   const bool many = counter.degraded().size() > kMaxPlacedScans;
   const Time deadline = context_.runtime.now() + kAssessTime;
   for (DegradedScan& degraded : counter.degraded()) {

@@ -96,11 +96,16 @@ Result<Json> discard(const Context& context, const wire::Principal& who,
 
 }  // namespace
 
-Result<FoundDraft> find_draft(const Context& context, const std::string& name, const std::string& key) {
+Result<std::string> draft_key(const std::string& name, const std::string& key) {
   if (key.empty() || key.size() > kLongestKey ||
       key.find_first_not_of("0123456789abcdef") != std::string::npos)
     return fail(Code::invalid, "a draft's key must have 1 to {} hexadecimal digits", kLongestKey);
-  FoundDraft found{MT_TRY(read_row<DraftRow>(context.kv, drafts_of(name) + key)), {}};
+  return drafts_of(name) + key;
+}
+
+Result<FoundDraft> find_draft(const Context& context, const std::string& name, const std::string& key) {
+  const std::string place = MT_TRY(draft_key(name, key));
+  FoundDraft found{MT_TRY(read_row<DraftRow>(context.kv, place)), {}};
   if (found.draft.exists()) found.pending = MT_TRY(pending_of(context, name, found.draft.value.nonce));
   return found;
 }

@@ -27,6 +27,8 @@ struct FoundDraft {
   Row<DraftRow> draft;
   Row<Pending> pending;
 };
+// The catalog's key of that draft.
+Result<std::string> draft_key(const std::string& name, const std::string& key);
 Result<FoundDraft> find_draft(const Context& context, const std::string& name, const std::string& key);
 
 // Whether it is the receipt of the current version, which has not been corrected since.

@@ -1,0 +1,139 @@
+// What keeps the fixed cost of a scan, a search and a node's start low.
+#include "control/kv/read_ahead.h"
+#include "control/repair/mirror.h"
+#include "replicas.h"
+
+namespace microtome::sim {
+namespace {
+
+// Every key's value is the number of the trip that read it. The key "absent" has none.
+class CountingKv final : public catalog::Kv {
+ public:
+  Result<std::vector<catalog::Entry>> read(const catalog::Range& range) override {
+    return read_keys({&range.from, 1});
+  }
+  Result<std::vector<catalog::Entry>> read_keys(std::span<const std::string> keys) override {
+    ++trips_;
+    std::vector<catalog::Entry> entries;
+    for (const std::string& key : keys) {
+      if (key != "absent") entries.push_back({key, std::to_string(trips_), 1});
+    }
+    return entries;
+  }
+  Result<std::vector<catalog::Entry>> peek(const catalog::Range& range) override { return read(range); }
+  Result<catalog::Revision> commit(const catalog::Transaction& /*transaction*/) override { return 1; }
+  [[nodiscard]] std::uint64_t epoch() const override { return 0; }
+  [[nodiscard]] Time quorum_seen_at() const override { return {}; }
+
+ private:
+  int trips_ = 0;
+};
+
+TEST(ReadAhead, NoAnswerIsOlderThanTheOneBeforeItOrThanACommit) {
+  const auto rpc = wire::Rpc::start({}).value();
+  control::SharedView view({}, {});
+  const auto trips_of = [&](const std::vector<std::string>& steps) {
+    CountingKv kv;
+    control::ReadAhead ahead({0, Runtime::real(), kv, *rpc, view});
+    EXPECT_TRUE(ahead.fetch({"a", "absent", "b", "c"}));
+    std::string trips;
+    for (const std::string& step : steps) {
+      if (step == "commit") {
+        EXPECT_TRUE(ahead.commit({}));
+        continue;
+      }
+      const auto entries = ahead.read(step == "range" ? catalog::Range::under("b") : catalog::Range{step}).value();
+      trips += entries.empty() ? "-" : entries.front().value;
+    }
+    return trips;
+  };
+  EXPECT_EQ(trips_of({"a", "absent", "b", "c", "c"}), "1-112");
+  EXPECT_EQ(trips_of({"b", "a", "c"}), "123");
+  EXPECT_EQ(trips_of({"a", "other", "b"}), "123");
+  EXPECT_EQ(trips_of({"a", "range", "b"}), "123");
+  EXPECT_EQ(trips_of({"a", "commit", "b"}), "12");
+}
+
+control::ScanEntry random_entry(std::uint64_t dice) {
+  const auto roll = [&](std::uint32_t sides) -> std::uint32_t { return (dice = mix64(dice + 1)) % sides; };
+  const std::string name = std::to_string(roll(4));
+  const auto layout = [&] { return catalog::founded_on({{roll(2)}, {2 + roll(2)}}); };
+  const auto record = [&](std::uint64_t nonce) {
+    return catalog::ScanRecord{{.name = name, .version = nonce, .volume = {.dims = {8 + (40 * roll(3)), 8, 8}}}, nonce, layout()};
+  };
+  control::ScanEntry entry{{.name = name, .version = 3}, true, {roll(3), 3 + roll(3)}};
+  if (roll(4) > 0) entry.commit.record = record(1 + roll(3));
+  if (roll(3) == 0) entry.target = layout();
+  for (const std::uint64_t nonce : {1, 2}) {
+    if (roll(2) == 0) entry.commit.deleted.push_back({.record = record(nonce)});
+  }
+  return entry;
+}
+
+TEST(Totals, FollowEveryChangeOfTheMirror) {
+  control::Mirror mirror;
+  const auto fields = [](const control::Totals& all) {
+    return std::tie(all.scans, all.deleted_versions, all.extents, all.layouts, all.targets, all.holders, all.replicas);
+  };
+  for (std::uint64_t step = 0; step < 500; ++step) {
+    mirror.apply_scan(random_entry(mix64(step)), {});
+    control::Totals recounted;
+    for (const auto& [subject, scan] : mirror.scans) recounted.count(scan, 1);
+    ASSERT_EQ(fields(mirror.totals), fields(recounted)) << step;
+  }
+}
+
+TEST(SmallScans, AnUnmarkedEntryIsACandidateOfEverySearchUnlessItsNameIsNew) {
+  control::Mirror mirror{.proven = true};
+  const auto candidates_after = [&](bool replicated) {
+    const catalog::ScanRecord record{{.name = "a", .volume = {.dims = {8, 8, 8}}}, 1, catalog::founded_on({{0}, {1}})};
+    const control::ScanEntry entry{{.name = "a", .version = 1, .record = record}, replicated};
+    EXPECT_TRUE(mirror.apply({control::key::scan("a"), dump(entry), 1}, {}));
+    const control::Search search{.prefix = "", .where = {"modality=CT"}};
+    return mirror.search_index.snapshot().find(search, control::Selection::of(search).value()).size();
+  };
+  EXPECT_EQ(candidates_after(false), 0);
+  EXPECT_EQ(candidates_after(true), 0);
+  EXPECT_EQ(candidates_after(false), 1);
+}
+
+TEST(SmallScans, TheControllerDoesNotSendACommitRecordAgainThatItSawUnmarked) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.clock.sleep(10s);
+    stage.world.counts.clear();
+    stage.ingest("first");
+    const auto for_one = stage.world.counts["marker.put"];
+    stage.world.weather.read_delay = 150ms;
+    for (int number = 0; number < 20; ++number) stage.ingest(fmt::format("scan-{}", number));
+    stage.clock.sleep(10s);
+    EXPECT_EQ(stage.world.counts["marker.put"], 21 * for_one);
+  });
+}
+
+TEST(SmallScans, ASearchThatFindsNothingAsksOnlyTheController) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.clock.sleep(10s);
+    stage.world.counts.clear();
+    const Time start = stage.clock.now();
+    for (int count = 0; count < 20; ++count)
+      EXPECT_TRUE(stage.directory().list({.where = {"series_uid=1.2"}}).value().scans.empty());
+    const auto heartbeats = 1 + ((stage.clock.now() - start) / 1s);
+    EXPECT_LE(stage.world.counts["node.ping"], 4 * heartbeats);
+    EXPECT_EQ(stage.world.counts["controller.search"], 20);
+  });
+}
+
+TEST(ManyNodes, RegisterThroughTheVoters) {
+  play(20, [](Stage& stage) {
+    stage.start_all();
+    EXPECT_EQ(stage.world.counts["catalog.register"], 20 - stage.world.voters);
+    EXPECT_EQ(stage.world.counts["catalog.members"], 20 - stage.world.voters);
+    EXPECT_EQ(stage.ingest("a").layout.members.size(), 20);
+  });
+}
+
+}  // namespace
+}  // namespace microtome::sim
