@@ -27,6 +27,11 @@ std::uint64_t cells_wanted(const geometry::Shape& shape) {
          kSliceExtentsPerCell;
 }
 
+// Each round of a deal starts somewhere else, or a whole column of cubes could fall to one node.
+std::uint32_t turn_of(std::uint32_t cube, std::size_t takers, VersionId version) {
+  return (cube + (mix64(version + (cube / takers)) % takers)) % takers;
+}
+
 // A layout's nodes, divided into cells.
 class Cells {
  public:
@@ -130,13 +135,20 @@ struct Cubes::Rules {
         cells(before_steps),
         order(cells.deal(version, cells_wanted(shape))),
         steps(layout.steps.empty() ? std::nullopt : std::optional(Steps(layout))),
-        members(layout.members.size()) {}
+        members(layout.members.size()),
+        width(layout.width < std::max<std::size_t>(order.size(), 2) ? layout.width : 0) {}
+
+  // The cube whose holders this one has. A narrow version's cubes are dealt to its first few in turn.
+  [[nodiscard]] std::uint32_t model_of(std::uint32_t cube, VersionId version) const {
+    return width == 0 ? cube : turn_of(cube, width, version);
+  }
 
   Layout before_steps;
   Cells cells;
   std::vector<NodeId> order;
   std::optional<Steps> steps;
   std::size_t members;
+  std::uint32_t width;  // 0 unless the layout's leaves some nodes out.
 };
 
 Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape)
@@ -175,13 +187,13 @@ const Cubes::Block& Cubes::deal_block(std::uint32_t number) const {
   auto block = std::make_unique<Block>();
   for (std::uint32_t cube = number * kBlockCubes; cube < std::min(count_, (number + 1) * kBlockCubes);
        ++cube) {
-    // Each round of the deal starts somewhere else, or a whole column of cubes could fall to one node.
-    const std::uint64_t turn = cube + (mix64(version_ + (cube / order.size())) % order.size());
-    const std::uint64_t key = mix64(version_ + mix64(cube + 1ULL));
+    const std::uint32_t model = rules_->model_of(cube, version_);
+    const std::uint32_t turn = turn_of(model, order.size(), version_);
+    const std::uint64_t key = mix64(version_ + mix64(model + 1ULL));
     CubeHolders& holders = block->holders[cube % kBlockCubes];
-    holders.first = rules_->cells.first_holder(key, order[turn % order.size()]);
+    holders.first = rules_->cells.first_holder(key, order[turn]);
     const NodeId partner =
-        stripes_ > 1 ? kAnyNode : rules_->cells.partner(order, turn % order.size(), cube / order.size());
+        stripes_ > 1 ? kAnyNode : rules_->cells.partner(order, turn, model / order.size());
     for (std::uint32_t stripe = 0; stripe < stripes_; ++stripe)
       holders.stripes[stripe] = rules_->cells.second_holder(mix64(key + stripe + 1), holders.first, partner);
     if (const auto& steps = rules_->steps) block->amend(holders, key, stripes_, *steps);
@@ -365,7 +377,8 @@ Shares Cubes::shares_among(std::span<const NodeId> nodes) const {
 
 std::vector<NodeId> Cubes::nodes() const {
   std::vector<NodeId> nodes;
-  for (std::uint32_t cube = 0; cube < count_ && nodes.size() < rules_->members; ++cube) {
+  const std::uint32_t end = rules_->width == 0 ? count_ : std::min(count_, rules_->width);
+  for (std::uint32_t cube = 0; cube < end && nodes.size() < rules_->members; ++cube) {
     visit_holders(cube, [&](const Holders& holders, double) {
       for (const NodeId node : holders) {
         const auto place = std::ranges::lower_bound(nodes, node);

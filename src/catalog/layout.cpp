@@ -85,7 +85,7 @@ std::uint64_t Layout::hash() const {
     for (const Member& member : nodes) add(member.node, member.rack);
     for (const NodeId node : avoided) add(node);
   }
-  if (whole) add(whole);
+  if (whole) add(whole, width);
   return hash;
 }
 
@@ -94,6 +94,19 @@ Layout founded_on(std::vector<Layout::Member> members, std::size_t copies, bool 
   layout.initial_nodes = layout.nodes();
   if (copies > 2) layout.steps.push_back({Kind::add_third});
   return layout;
+}
+
+Layout refounded(const Layout& earlier, std::vector<Layout::Member> members, std::size_t copies) {
+  Layout layout = founded_on(std::move(members), copies, earlier.whole);
+  layout.width = earlier.width;
+  return layout;
+}
+
+std::uint32_t width_for(std::uint64_t bytes, std::uint64_t step_bytes) {
+  constexpr std::uint64_t kWidest = 15;  // A usual cell has no more nodes.
+  if (bytes == 0 || step_bytes == 0) return 0;
+  const std::uint64_t width = ((bytes - 1) / step_bytes) + 1;
+  return width <= kWidest ? width : 0;
 }
 
 std::size_t count_racks(std::span<const Layout::Member> members, std::size_t most) {

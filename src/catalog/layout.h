@@ -60,6 +60,8 @@ struct Layout {
   std::vector<Step> steps{};
   // Whether each copy of a cube lies whole on one node (format 5). Otherwise all but the first are striped.
   bool whole = false;
+  // With `whole`: so many nodes are dealt the cubes, and each node uses so many disks. 0 is all of them.
+  std::uint32_t width = 0;
 
   [[nodiscard]] bool has_sides() const { return !members.empty() && members.front().seat; }
   [[nodiscard]] bool has_cubes() const { return !initial_nodes.empty(); }
@@ -83,6 +85,11 @@ struct Layout {
 
 // A fresh layout of cubes. The members must have racks, and no seats.
 Layout founded_on(std::vector<Layout::Member> members, std::size_t copies = 2, bool whole = false);
+// The same, for a version that had `earlier`.
+Layout refounded(const Layout& earlier, std::vector<Layout::Member> members, std::size_t copies);
+
+// The Layout::width of a new scan with so many bytes of voxels: one for each `step_bytes`, or all if that is 0.
+std::uint32_t width_for(std::uint64_t bytes, std::uint64_t step_bytes);
 
 // The racks of the members, up to `most`. A node whose rack is unknown counts as a rack.
 std::size_t count_racks(std::span<const Layout::Member> members, std::size_t most);

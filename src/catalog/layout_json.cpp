@@ -162,6 +162,7 @@ void to_json(Json& out, const Layout& layout) {
   if (!layout.has_cubes()) return;
   if (layout.initial_nodes != layout.nodes()) out["founders"] = pack(layout.initial_nodes);
   for (const Step& step : layout.steps) out["steps"].push_back(describe_step(step));
+  if (layout.width != 0) out["width"] = layout.width;
   out = {{layout.whole ? "whole_cubes" : "cubes", std::move(out)}};
 }
 
@@ -171,6 +172,7 @@ void from_json(const Json& in, Layout& layout) {
   } else if (in.contains("whole_cubes")) {
     layout = parse_cubes(in.at("whole_cubes"));
     layout.whole = true;
+    layout.width = in.at("whole_cubes").value("width", 0U);
   } else {
     layout = {in.contains("sides") ? parse_sides(in.at("sides")) : parse_members(in)};
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <charconv>
 #include <csignal>
 #include <future>
 
@@ -54,6 +55,18 @@ std::size_t cache_bytes(const NodeConfig& config) {
   spdlog::warn("a cache of {} MB is too large for the {} MB that this node may use, so it takes a quarter",
                wanted / kMiB, usable / kMiB);
   return usable / 4;
+}
+
+// A new scan takes one more node and disk for each so many bytes. With 0 even the smallest reaches them all,
+// at five times the files. The tests set that, to fault wide scans cheaply. See journal/narrow-scans.md.
+Result<std::uint64_t> spread_bytes() {
+  const char* given = std::getenv("MICROTOME_SPREAD_MB");
+  const std::string_view text = given != nullptr ? given : "8";
+  std::uint32_t mb = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), mb);
+  if (error != std::errc{} || end != text.end())
+    return fail(Code::invalid, "MICROTOME_SPREAD_MB must be a whole number, not {}", dump(text));
+  return mb * std::uint64_t{kMiB};
 }
 
 // Runs `start` on a thread of its own, from which all that it starts inherits the lower priority.
@@ -256,6 +269,7 @@ class Node {
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.local["release"] = MICROTOME_VERSION;
     options.pass_key = config_.token_key;
+    options.spread_bytes = MT_TRY(spread_bytes());
     agent_ = MT_TRY(control::Agent::install(*server_, *store_, kv_, *rpc_, std::move(options)));
     return {};
   }

@@ -80,7 +80,7 @@ class NodeAgent final : public Agent {
         election_(context_, relayed_kv_, options.address, options.rack) {
     examine_disks();
     serve_scans(router, relayed_);
-    serve_ingests(router, relayed_, relayed_kv_);
+    serve_ingests(router, relayed_, relayed_kv_, options.spread_bytes);
     serve_edits(router, relayed_);
     serve_former_imports(router, relayed_, options.token_prefixes);
     serve_pseudonym_key(router, context_);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/fill.h"
+#include "catalog/layout_changes.h"
 #include "geometry/pyramid.h"
 
 namespace microtome::catalog {
@@ -199,6 +200,67 @@ TEST(Cubes, AWholeCubeHasOneNodeForEachCopyAndANodeStillHasItsCellForPartners) {
   }
 }
 
+Layout narrow(NodeId nodes, std::uint32_t racks, std::uint32_t width) {
+  Layout layout = fresh(nodes, racks);
+  layout.whole = true;
+  layout.width = width;
+  return layout;
+}
+
+TEST(Cubes, AWidthFollowsTheScansBytes) {
+  for (const auto& [bytes, width] : std::map<std::uint64_t, std::uint32_t>{
+           {0, 0}, {1, 1}, {8 * kMiB, 1}, {(8 * kMiB) + 1, 2}, {120 * kMiB, 15}, {121 * kMiB, 0}, {UINT64_MAX, 0}})
+    EXPECT_EQ(width_for(bytes, 8 * kMiB), width) << bytes;
+  EXPECT_EQ(width_for(1, 0), 0);
+}
+
+TEST(Cubes, ANarrowScanHasSoManyFirstHoldersAndItsCopiesInTwoRacks) {
+  for (const NodeId nodes : {6, 24, 240}) {
+    for (const std::uint32_t width : {1, 2, 5}) {
+      const Layout layout = narrow(nodes, 3, width);
+      for (VersionId id = 0; id < 20; ++id) {
+        std::set<NodeId> firsts;
+        std::set<NodeId> all;
+        for (const Holders& holders : all_holders(layout, shape({256, 256, 40}, 3), mix64(id))) {
+          ASSERT_NE(layout.members[holders[0]].rack, layout.members[holders[1]].rack);
+          firsts.insert(holders[0]);
+          all.insert(holders.begin(), holders.end());
+        }
+        EXPECT_EQ(firsts.size(), width);
+        EXPECT_LE(all.size(), 2 * width);
+        EXPECT_EQ(Placement(layout, mix64(id), shape({256, 256, 40}, 3)).nodes(), std::vector(all.begin(), all.end()));
+      }
+    }
+  }
+}
+
+TEST(Cubes, NarrowScansFillAllNodesEvenly) {
+  const Layout layout = narrow(24, 4, 1);
+  std::map<NodeId, int> scans;
+  for (VersionId id = 0; id < 12'000; ++id) {
+    const Placement placement(layout, mix64(id), shape({64, 64, 8}, 1));
+    for (const NodeId node : placement.nodes()) ++scans[node];
+  }
+  ASSERT_EQ(scans.size(), 24);
+  for (const auto& [node, count] : scans) EXPECT_NEAR(count, 1000, 150) << node;
+}
+
+TEST(Cubes, ANarrowScanStaysNarrowAsItsNodesChange) {
+  const geometry::Shape small = shape({256, 256, 40}, 3);
+  for (VersionId id = 0; id < 20; ++id) {
+    Layout layout = narrow(6, 0, 1);
+    const std::vector<NodeId> before = Placement(layout, id, small).nodes();
+    remove_nodes(layout, {before.data(), 1}, {});
+    const std::vector<NodeId> after = Placement(layout, id, small).nodes();
+    EXPECT_EQ(after.size(), 2);
+    EXPECT_EQ(std::ranges::count(after, before[1]), 1);
+    add_nodes(layout, std::vector<Layout::Member>{{6}, {7}}, false);
+    set_copies(layout, 3, {});
+    EXPECT_EQ(Placement(layout, id, small).nodes().size(), 3);
+    EXPECT_EQ(Placement(refounded(layout, layout.members, 2), id, small).nodes().size(), 2);
+  }
+}
+
 TEST(Cubes, TheirLayoutsAreStoredAsDocumented) {
   Layout layout = fresh(3);
   EXPECT_EQ(dump(layout), R"({"cubes":{"nodes":[0,1,2]}})");
@@ -207,6 +269,9 @@ TEST(Cubes, TheirLayoutsAreStoredAsDocumented) {
   EXPECT_EQ(Json(layout).get<Layout>(), layout);
   layout.whole = true;
   EXPECT_EQ(dump(layout), R"({"whole_cubes":{"founders":[0,1,2],"nodes":[0,2,5],"racks":[1,2,1]}})");
+  EXPECT_EQ(Json(layout).get<Layout>(), layout);
+  layout.width = 2;
+  EXPECT_EQ(dump(layout), R"({"whole_cubes":{"founders":[0,1,2],"nodes":[0,2,5],"racks":[1,2,1],"width":2}})");
   EXPECT_EQ(Json(layout).get<Layout>(), layout);
   for (const char* cubes :
        {R"({"nodes":[1]})", R"({"nodes":[1,2],"founders":[]})", R"({"nodes":[1,2],"founders":[2,1]})", "[]"})

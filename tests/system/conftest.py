@@ -23,6 +23,9 @@ from failures import pytest_runtest_makereport  # noqa: F401
 
 BINARY = Path(os.environ.get("MICROTOME_BIN", Path(__file__).parents[2] / "build/bin/microtome"))
 
+# The tests' scans are tiny, and stand for large ones: a fault on any node or disk must reach them.
+os.environ.setdefault("MICROTOME_SPREAD_MB", "0")
+
 # A shell's background job ignores SIGINT, and so would the programs that the tests interrupt.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 

@@ -115,7 +115,7 @@ Layout Planner::wanted(const Layout& layout, const Situation& situation, const L
     if (auto sided = catalog::keeping_sides(next)) return *std::move(sided);
   }
   for (auto& member : members) member = {member.node, rack_of(member.node)};
-  return catalog::founded_on(std::move(members), copies, layout.whole);
+  return catalog::refounded(layout, std::move(members), copies);
 }
 
 // Nodes join first, so that they can be heirs of those that leave.

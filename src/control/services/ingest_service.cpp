@@ -3,6 +3,7 @@
 #include "catalog/directory.h"
 #include "catalog/layout_changes.h"
 #include "catalog/name_taken.h"
+#include "control/kv/read_ahead.h"
 #include "control/members/vitals.h"
 #include "control/names/names.h"
 #include "control/names/ownership.h"
@@ -162,7 +163,7 @@ using catalog::name_taken;
 // The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.
 Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, Surveys& surveys,
                                                         const Settings& settings, Pending pending,
-                                                        const catalog::IngestPlan& plan, bool whole) {
+                                                        const catalog::IngestPlan& plan, bool whole, std::uint64_t spread_bytes) {
   const std::string name = pending.name;
   // This node may not have heard of the change yet.
   if (settings.copies != context.view.get()->settings.copies) context.view.heed_catalog(settings, false);
@@ -193,6 +194,7 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
                                 .is_draft = plan.shares > 1 && !plan.key.empty()};
   // A client of release 0.7 may have the name's last version open, and must be able to follow it.
   ingest.layout.whole = whole && (commit.record ? commit.record->layout.whole : commit.version == 0);
+  if (ingest.layout.whole) ingest.layout.width = catalog::width_for(plan.bytes, spread_bytes);
   pending.nonce = ingest.nonce;
   pending.nodes = nodes_of(ingest.layout);
   pending.renewed_ms = context.view.clock().unix_ms(context.runtime);
@@ -210,7 +212,7 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
   return MT_TRY(change.attempt(context.kv)) ? std::optional(ingest) : std::nullopt;
 }
 
-Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& context,
+Result<Json> begin(const std::shared_ptr<Surveys>& surveys, std::uint64_t spread_bytes, const Context& context,
                    const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const auto plan = in.value("plan", catalog::IngestPlan());
@@ -223,11 +225,15 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, const Context& conte
                         .replace = in.at("replace"),
                         .mends = plan.mends && who.has_role(wire::Role::admin, name),
                         .bytes = plan.bytes};
+  std::vector<std::string> keys{key::kMeta, key::scan(name), key::kMembership};
+  if (!plan.key.empty()) keys.insert(keys.begin() + 1, MT_TRY(draft_key(name, plan.key)));
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
-    const Settings settings = MT_TRY(read_sound_meta(context)).value.settings;
+    ReadAhead ahead(context);
+    MT_TRY(ahead.fetch(keys));
+    const Settings settings = MT_TRY(read_sound_meta(ahead.context())).value.settings;
     // A client of release 0.7 knows only striped cubes.
     const bool whole = settings.formats.written >= 2 && in.value("format_level", 1) >= 2;
-    if (auto ingest = MT_TRY(try_begin(context, *surveys, settings, pending, plan, whole))) {
+    if (auto ingest = MT_TRY(try_begin(ahead.context(), *surveys, settings, pending, plan, whole, spread_bytes))) {
       ingest->format_level = settings.formats.written;
       return Json{{"ingest", *ingest}};
     }
@@ -356,9 +362,11 @@ Result<std::uint64_t> ended_as(const Context& context, const CommitRecord& commi
 }
 
 // It answers only from what it reads back, so a repeat, or a write that timed out, is settled by the nonce.
-Result<Json> commit(const Context& context, const wire::Principal& who, const Json& in) {
+Result<Json> commit(const Context& direct, const wire::Principal& who, const Json& in) {
+  ReadAhead ahead(direct);
+  const Context& context = ahead.context();
   catalog::ScanRecord record = MT_TRY(proposed_record(context, in));
-  const std::string name = record.info.name;
+  const std::string name = MT_TRY(permitted_name(who, record.info.name));
   const catalog::PendingIngest ingest = in.at("ingest");
   const auto replaces = ingest.replaces;
   std::optional<catalog::ScanRecord> replaced;
@@ -373,6 +381,7 @@ Result<Json> commit(const Context& context, const wire::Principal& who, const Js
         return Json{{"record", entry.commit.record}};
       }
     }
+    MT_TRY(ahead.fetch({key::pending(record.id()), key::kMeta, key::scan(name)}));
     const auto pending = MT_TRY(read_pending(context, who, in));
     const auto meta = pending.exists() ? MT_TRY(read_sound_meta(context)) : Row<Meta>();
     const ScanRow row =
@@ -452,14 +461,14 @@ Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change
   return change.put(row).put(key::garbage(id), Garbage{id, ingest.name, 0, ingest.nodes}).attempt(context.kv);
 }
 
-void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay) {
+void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay, std::uint64_t spread_bytes) {
   const auto add = [&](const char* name, auto method) {
     serve(router, name, wire::Role::ingest, wire::Lane::control,
           std::bind_front(std::move(method), std::cref(context)));
   };
   serve_drafts(router, context);
   const auto surveys = std::make_shared<Surveys>();
-  add("ingest.begin", std::bind_front(begin, surveys));
+  add("ingest.begin", std::bind_front(begin, surveys, spread_bytes));
   add("ingest.renew", std::bind_front(renew, std::ref(relay)));
   add("ingest.commit", commit);
   add("ingest.abandon", give_up);

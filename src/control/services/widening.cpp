@@ -45,7 +45,7 @@ Members writable_among(const Context& context, Members members) {
 Layout widened(Layout layout, const Members& more, std::size_t copies) {
   catalog::add_nodes(layout, more, true);
   if (!std::ranges::includes(layout.initial_nodes, layout.nodes()))
-    return catalog::founded_on(layout.members, copies, layout.whole);
+    return catalog::refounded(layout, layout.members, copies);
   layout.steps.clear();
   catalog::set_copies(layout, copies, {});
   return layout;
