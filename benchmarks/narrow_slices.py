@@ -52,7 +52,9 @@ def main() -> None:
             subprocess.check_output(command, env=os.environ | {"MICROTOME_SPREAD_MB": mb})
         clients = {kind: microtome.connect(str(folder / kind)) for kind in SPREADS_MB}
         for shape in SHAPES:
-            runs = np.array([[time_slices(one, shape, number) for one in clients.values()] for number in range(SCANS)])
+            runs = np.array(
+                [[time_slices(one, shape, number) for one in clients.values()] for number in range(SCANS)]
+            )
             figures = [
                 f"{kind}: first {np.median(runs[1:, k, 0]):.1f} ms, later {np.median(runs[:, k, 1:]):.2f}"
                 for k, kind in enumerate(clients)

@@ -73,7 +73,9 @@ def measure(program: Path, options: argparse.Namespace) -> str:
         run(program, cluster, "down", "--dir", cluster)
         shutil.rmtree(cluster)
     return (
-        "{:.1f} segments, {:.1f} records, {:.1f} notes; ms of CPU: import {:.0f}, nodes {:.0f}, etcd {:.0f}; ".format(*each)
+        "{:.1f} segments, {:.1f} records, {:.1f} notes; ms of CPU: import {:.0f}, nodes {:.0f}, etcd {:.0f}; ".format(
+            *each
+        )
         + f"{each[:3].sum():.1f} files, {each[3:].sum():.0f} ms, {rate:.1f} series/s"
     )
 

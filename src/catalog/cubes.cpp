@@ -192,8 +192,7 @@ const Cubes::Block& Cubes::deal_block(std::uint32_t number) const {
     const std::uint64_t key = mix64(version_ + mix64(model + 1ULL));
     CubeHolders& holders = block->holders[cube % kBlockCubes];
     holders.first = rules_->cells.first_holder(key, order[turn]);
-    const NodeId partner =
-        stripes_ > 1 ? kAnyNode : rules_->cells.partner(order, turn, model / order.size());
+    const NodeId partner = stripes_ > 1 ? kAnyNode : rules_->cells.partner(order, turn, model / order.size());
     for (std::uint32_t stripe = 0; stripe < stripes_; ++stripe)
       holders.stripes[stripe] = rules_->cells.second_holder(mix64(key + stripe + 1), holders.first, partner);
     if (const auto& steps = rules_->steps) block->amend(holders, key, stripes_, *steps);

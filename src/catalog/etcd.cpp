@@ -154,7 +154,8 @@ class EtcdKv final : public Kv {
     };
     std::unique_lock lock(mutex_);
     while (Clock::now() < deadline()) {
-      if (!open_round_ || open_round_->keys.size() + keys.size() > kMaxRoundKeys) open_round_ = std::make_shared<Round>();
+      if (!open_round_ || open_round_->keys.size() + keys.size() > kMaxRoundKeys)
+        open_round_ = std::make_shared<Round>();
       const auto round = open_round_;
       for (const std::string& key : keys) {
         if (std::ranges::count(round->keys, key) == 0) round->keys.push_back(key);

@@ -88,7 +88,8 @@ Layout founded_on(std::vector<Layout::Member> members, std::size_t copies = 2, b
 // The same, for a version that had `earlier`.
 Layout refounded(const Layout& earlier, std::vector<Layout::Member> members, std::size_t copies);
 
-// The Layout::width of a new scan with so many bytes of voxels: one for each `step_bytes`, or all if that is 0.
+// The Layout::width of a new scan with so many bytes of voxels: one for each `step_bytes`, or all if that is
+// 0.
 std::uint32_t width_for(std::uint64_t bytes, std::uint64_t step_bytes);
 
 // The racks of the members, up to `most`. A node whose rack is unknown counts as a rack.

@@ -40,7 +40,7 @@ struct AgentOptions {
   // block.
   std::function<std::size_t()> catalog_members = [] { return 0; };
   ExtentId part_extents = kPartExtents;  // A simulation lowers it, so that its small scans have parts.
-  std::uint64_t spread_bytes = 0;  // The step of catalog::width_for.
+  std::uint64_t spread_bytes = 0;        // The step of catalog::width_for.
   // Why the node cannot write its log, or nothing. It must not block.
   std::function<std::string()> log_error = [] { return ""; };
   // The prefix of every known token. It must not block.

@@ -55,7 +55,8 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
       jobs_(context, audit_, term, stopping_),
       orphan_scan_(context, audit_, term),
       rollout_(context, audit_, term_),
-      assurance_(context.runtime, [this] { return vouch({}); }, kSharingPatience),
+      assurance_(
+          context.runtime, [this] { return vouch({}); }, kSharingPatience),
       last_company_(context.runtime.now()) {
   for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
     for (int k = 0; k < JobQueue::workers(pool); ++k)
@@ -129,20 +130,21 @@ Result<Json> Controller::report(const LiveNodes& live) {
   Json repair = queue_.progress();
   repair["copied_extents"] = jobs_.copied_extents();
   repair["without_room"] = 0;
-  audit_.for_each_in(&Mirror::attention, [&](const Mirror& mirror, const std::string& name, const ScanState& scan) {
-    const auto drains = [&](const catalog::Layout::Member& placed) {
-      return mirror.members.contains(placed.node) &&
-             mirror.members.at(placed.node).value.duty == Duty::draining;
-    };
-    if (!scan.stall || scan.stall->reason.empty()) return;
-    // Removing a damaged scan ends the alarm, unless a drain waits for it.
-    if (scan.deleted_stamp_ms && std::ranges::none_of(scan.layout->members, drains)) return;
-    for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
-    if (scan.stall->no_room) repair["without_room"] = repair["without_room"].get<std::size_t>() + 1;
-    if (repair["stuck"] != 1) return;
-    repair["error"] = fmt::format("{}{}: {}", scan.deleted_stamp_ms ? "a deleted version of " : "",
-                                  dump(name_in(name)), scan.stall->reason);
-  });
+  audit_.for_each_in(
+      &Mirror::attention, [&](const Mirror& mirror, const std::string& name, const ScanState& scan) {
+        const auto drains = [&](const catalog::Layout::Member& placed) {
+          return mirror.members.contains(placed.node) &&
+                 mirror.members.at(placed.node).value.duty == Duty::draining;
+        };
+        if (!scan.stall || scan.stall->reason.empty()) return;
+        // Removing a damaged scan ends the alarm, unless a drain waits for it.
+        if (scan.deleted_stamp_ms && std::ranges::none_of(scan.layout->members, drains)) return;
+        for (const char* count : {"failing", "stuck"}) repair[count] = repair[count].get<std::size_t>() + 1;
+        if (scan.stall->no_room) repair["without_room"] = repair["without_room"].get<std::size_t>() + 1;
+        if (repair["stuck"] != 1) return;
+        repair["error"] = fmt::format("{}{}: {}", scan.deleted_stamp_ms ? "a deleted version of " : "",
+                                      dump(name_in(name)), scan.stall->reason);
+      });
   return Json{{"catalog", "ok"},
               {"tally", audit_.tally(live)},
               {"repair", repair},

@@ -73,9 +73,9 @@ class Controller {
   Rollout rollout_;
   JobQueue queue_;
   SharedRead<Result<Assurance>> assurance_;  // About no name, for searches.
-  Time last_company_;                      // The heartbeat's own.
-  std::optional<ClockComparison> clocks_;  // The same.
-  std::string last_refusal_;               // The inspector's own.
+  Time last_company_;                        // The heartbeat's own.
+  std::optional<ClockComparison> clocks_;    // The same.
+  std::string last_refusal_;                 // The inspector's own.
   std::list<Loop> workers_;
   std::list<Loop> loops_;  // Last, so that they end first.
 };

@@ -117,7 +117,8 @@ std::vector<std::pair<std::string, std::string>> Notes::under(std::string_view p
   std::vector<std::pair<std::string, std::string>> notes;
   for (const Shelf& shelf : shelves_) {
     for (const auto& [name, copy] : shelf.copies) {
-      if (copy.note && copy.note->key.starts_with(prefix)) notes.emplace_back(copy.note->key, copy.note->value);
+      if (copy.note && copy.note->key.starts_with(prefix))
+        notes.emplace_back(copy.note->key, copy.note->value);
     }
   }
   return notes;

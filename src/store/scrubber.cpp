@@ -9,7 +9,7 @@ namespace {
 // Opening a segment and reading its index count as this much, or many small scans would keep a node busy.
 constexpr std::size_t kSegmentCostBytes = 256 * kKiB;
 constexpr std::size_t kSmallFileCostBytes = 128 * kKiB;  // It takes a seek, and half the calls of a segment.
-constexpr std::size_t kSmallFilesPerVersion = 4;  // A record and a note, on two disks each.
+constexpr std::size_t kSmallFilesPerVersion = 4;         // A record and a note, on two disks each.
 constexpr int kRestsInAPeriod = 7;
 constexpr int kRestsBetweenSaves = 10;
 constexpr Duration kReturnTime = 2min;  // For a drive to give up on a sector.

@@ -38,7 +38,9 @@ std::invoke_result_t<Call> WatchedFiles::watch(const Path& path, Call call) {
 
 // So many seeks of a busy hard disk do not look like a hang.
 template <class Item, class Call>
-std::vector<std::invoke_result_t<Call, const Item&>> WatchedFiles::watch_each(const Path& path, std::span<const Item> items, Call call) {
+std::vector<std::invoke_result_t<Call, const Item&>> WatchedFiles::watch_each(const Path& path,
+                                                                              std::span<const Item> items,
+                                                                              const Call& call) {
   using Outcomes = std::vector<std::invoke_result_t<Call, const Item&>>;
   constexpr std::size_t kAtOnce = 32;
   Outcomes all;
@@ -56,7 +58,8 @@ std::vector<std::invoke_result_t<Call, const Item&>> WatchedFiles::watch_each(co
   return all;
 }
 
-std::vector<std::uint64_t> WatchedFiles::change_stamps(const Path& folder, std::span<const std::string> names) {
+std::vector<std::uint64_t> WatchedFiles::change_stamps(const Path& folder,
+                                                       std::span<const std::string> names) {
   const auto look = [this, folder](const std::string& name) { return files_.change_stamp(folder / name); };
   std::vector<std::uint64_t> stamps;
   for (const auto& stamp : watch_each(folder, names, look)) stamps.push_back(stamp.value_or(0));
@@ -66,7 +69,8 @@ std::vector<std::uint64_t> WatchedFiles::change_stamps(const Path& folder, std::
 std::vector<Result<std::shared_ptr<File>>> WatchedFiles::open_all(std::span<const Path> paths) {
   if (paths.empty()) return {};
   using Files = std::vector<Result<std::shared_ptr<File>>>;
-  auto opened = std::make_unique<Files>(watch_each(paths.front(), paths, [this](const Path& path) { return files_.open(path); }));
+  auto opened = std::make_unique<Files>(
+      watch_each(paths.front(), paths, [this](const Path& path) { return files_.open(path); }));
   const std::shared_ptr<Files> owner(opened.release(), [&closers = closers_](Files* all) {
     closers.submit([last = std::unique_ptr<Files>(all)] {});
   });

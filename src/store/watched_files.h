@@ -71,7 +71,8 @@ class WatchedFiles final : public FileSystem {
   std::invoke_result_t<Call> watch(const Path& path, Call call);
   // The outcome of `call` for each item.
   template <class Item, class Call>
-  std::vector<std::invoke_result_t<Call, const Item&>> watch_each(const Path& path, std::span<const Item> items, Call call);
+  std::vector<std::invoke_result_t<Call, const Item&>> watch_each(const Path& path,
+                                                                  std::span<const Item> items, const Call& call);
 
   FileSystem& files_;
   Pool& workers_;

@@ -208,8 +208,13 @@ Layout narrow(NodeId nodes, std::uint32_t racks, std::uint32_t width) {
 }
 
 TEST(Cubes, AWidthFollowsTheScansBytes) {
-  for (const auto& [bytes, width] : std::map<std::uint64_t, std::uint32_t>{
-           {0, 0}, {1, 1}, {8 * kMiB, 1}, {(8 * kMiB) + 1, 2}, {120 * kMiB, 15}, {121 * kMiB, 0}, {UINT64_MAX, 0}})
+  for (const auto& [bytes, width] : std::map<std::uint64_t, std::uint32_t>{{0, 0},
+                                                                           {1, 1},
+                                                                           {8 * kMiB, 1},
+                                                                           {(8 * kMiB) + 1, 2},
+                                                                           {120 * kMiB, 15},
+                                                                           {121 * kMiB, 0},
+                                                                           {UINT64_MAX, 0}})
     EXPECT_EQ(width_for(bytes, 8 * kMiB), width) << bytes;
   EXPECT_EQ(width_for(1, 0), 0);
 }
@@ -228,7 +233,8 @@ TEST(Cubes, ANarrowScanHasSoManyFirstHoldersAndItsCopiesInTwoRacks) {
         }
         EXPECT_EQ(firsts.size(), width);
         EXPECT_LE(all.size(), 2 * width);
-        EXPECT_EQ(Placement(layout, mix64(id), shape({256, 256, 40}, 3)).nodes(), std::vector(all.begin(), all.end()));
+        EXPECT_EQ(Placement(layout, mix64(id), shape({256, 256, 40}, 3)).nodes(),
+                  std::vector(all.begin(), all.end()));
       }
     }
   }
@@ -271,7 +277,8 @@ TEST(Cubes, TheirLayoutsAreStoredAsDocumented) {
   EXPECT_EQ(dump(layout), R"({"whole_cubes":{"founders":[0,1,2],"nodes":[0,2,5],"racks":[1,2,1]}})");
   EXPECT_EQ(Json(layout).get<Layout>(), layout);
   layout.width = 2;
-  EXPECT_EQ(dump(layout), R"({"whole_cubes":{"founders":[0,1,2],"nodes":[0,2,5],"racks":[1,2,1],"width":2}})");
+  EXPECT_EQ(dump(layout),
+            R"({"whole_cubes":{"founders":[0,1,2],"nodes":[0,2,5],"racks":[1,2,1],"width":2}})");
   EXPECT_EQ(Json(layout).get<Layout>(), layout);
   for (const char* cubes :
        {R"({"nodes":[1]})", R"({"nodes":[1,2],"founders":[]})", R"({"nodes":[1,2],"founders":[2,1]})", "[]"})

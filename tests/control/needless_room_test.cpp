@@ -69,7 +69,8 @@ TEST(NeedlessRoom, IsNotMadeForARepairOrADrainThatOtherNodesCanTake) {
 // In about one placement of six, node 0's share just fits.
 TEST(KnownIssues, ADrainFillsNoNodeSoFarThatADeletedVersionGivesWay) {
   bool stays = true;
-  for (int placement = 0; placement < 64 && stays; ++placement) stays = empty_a_node(true, placement).deleted_stays;
+  for (int placement = 0; placement < 64 && stays; ++placement)
+    stays = empty_a_node(true, placement).deleted_stays;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
 }
 

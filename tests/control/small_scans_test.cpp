@@ -42,7 +42,8 @@ TEST(ReadAhead, NoAnswerIsOlderThanTheOneBeforeItOrThanACommit) {
         EXPECT_TRUE(ahead.commit({}));
         continue;
       }
-      const auto entries = ahead.read(step == "range" ? catalog::Range::under("b") : catalog::Range{step}).value();
+      const auto entries =
+          ahead.read(step == "range" ? catalog::Range::under("b") : catalog::Range{step}).value();
       trips += entries.empty() ? "-" : entries.front().value;
     }
     return trips;
@@ -59,7 +60,8 @@ control::ScanEntry random_entry(std::uint64_t dice) {
   const std::string name = std::to_string(roll(4));
   const auto layout = [&] { return catalog::founded_on({{roll(2)}, {2 + roll(2)}}); };
   const auto record = [&](std::uint64_t nonce) {
-    return catalog::ScanRecord{{.name = name, .version = nonce, .volume = {.dims = {8 + (40 * roll(3)), 8, 8}}}, nonce, layout()};
+    return catalog::ScanRecord{
+        {.name = name, .version = nonce, .volume = {.dims = {8 + (40 * roll(3)), 8, 8}}}, nonce, layout()};
   };
   control::ScanEntry entry{{.name = name, .version = 3}, true, {roll(3), 3 + roll(3)}};
   if (roll(4) > 0) entry.commit.record = record(1 + roll(3));
@@ -73,7 +75,8 @@ control::ScanEntry random_entry(std::uint64_t dice) {
 TEST(Totals, FollowEveryChangeOfTheMirror) {
   control::Mirror mirror;
   const auto fields = [](const control::Totals& all) {
-    return std::tie(all.scans, all.deleted_versions, all.extents, all.layouts, all.targets, all.holders, all.replicas);
+    return std::tie(all.scans, all.deleted_versions, all.extents, all.layouts, all.targets, all.holders,
+                    all.replicas);
   };
   for (std::uint64_t step = 0; step < 500; ++step) {
     mirror.apply_scan(random_entry(mix64(step)), {});
@@ -86,7 +89,8 @@ TEST(Totals, FollowEveryChangeOfTheMirror) {
 TEST(SmallScans, AnUnmarkedEntryIsACandidateOfEverySearchUnlessItsNameIsNew) {
   control::Mirror mirror{.proven = true};
   const auto candidates_after = [&](bool replicated) {
-    const catalog::ScanRecord record{{.name = "a", .volume = {.dims = {8, 8, 8}}}, 1, catalog::founded_on({{0}, {1}})};
+    const catalog::ScanRecord record{
+        {.name = "a", .volume = {.dims = {8, 8, 8}}}, 1, catalog::founded_on({{0}, {1}})};
     const control::ScanEntry entry{{.name = "a", .version = 1, .record = record}, replicated};
     EXPECT_TRUE(mirror.apply({control::key::scan("a"), dump(entry), 1}, {}));
     const control::Search search{.prefix = "", .where = {"modality=CT"}};

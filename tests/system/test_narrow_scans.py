@@ -54,7 +54,9 @@ def test_scans_outlast_a_crash_a_flipped_bit_a_lost_disk_and_a_lost_node(narrow)
     def settle():
         def whole():
             status = narrow.status()
-            return status["controller"] is not None and not (status["under_replicated"] or status["moving_scans"])
+            return status["controller"] is not None and not (
+                status["under_replicated"] or status["moving_scans"]
+            )
 
         wait_until(whole, timeout=90, what="the repair")
         for name, (volume, _) in scans.items():

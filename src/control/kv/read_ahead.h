@@ -8,14 +8,14 @@
 
 namespace microtome::control {
 
-// Reads that go through `context()` are answered from what `fetch` found, for as long as they keep to its order.
-// Any other read, or a commit, drops the rest. So no answer is older than the one before it. For one thread.
+// Reads that go through `context()` are answered from what `fetch` found, for as long as they keep to its
+// order. Any other read, or a commit, drops the rest. So no answer is older than the one before it. For one
+// thread.
 class ReadAhead final : public catalog::Kv {
  public:
   explicit ReadAhead(const Context& outer)
-      : kv_(outer.kv),
-        context_{outer.self, outer.runtime,  *this,              outer.rpc,
-                 outer.view, outer.pass_key, outer.part_extents, outer.started} {}
+      : kv_(outer.kv), context_{outer.self,     outer.runtime,      *this,        outer.rpc, outer.view,
+                                outer.pass_key, outer.part_extents, outer.started} {}
 
   // Nothing else that the caller does between this and those reads may need to come before them.
   Result<> fetch(const std::vector<std::string>& keys) {

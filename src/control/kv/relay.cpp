@@ -20,13 +20,16 @@ RelayedKv::RelayedKv(wire::Router& router, const Context& direct, CatalogHosts h
     : direct_(direct),
       hosts_(std::move(hosts)),
       own_pending_(direct.runtime, [this] { return read_pending(); }),
-      relayed_pending_(direct.runtime, [this] {
-        auto relayed = relay("catalog.pending", Json::object(), {1, 5 * kNextHostAfter, kPendingTime});
-        return relayed ? *std::move(relayed) : own_pending_.get();
-      }),
+      relayed_pending_(direct.runtime,
+                       [this] {
+                         auto relayed =
+                             relay("catalog.pending", Json::object(), {1, 5 * kNextHostAfter, kPendingTime});
+                         return relayed ? *std::move(relayed) : own_pending_.get();
+                       }),
       own_members_(direct.runtime, [this]() -> Result<Json> {
         Json members = Json::array();
-        for (const auto& row : MT_TRY(read_rows<Member>(direct_.kv, key::kMembers))) members.push_back(row.value);
+        for (const auto& row : MT_TRY(read_rows<Member>(direct_.kv, key::kMembers)))
+          members.push_back(row.value);
         return Json{{"members", std::move(members)}};
       }) {
   serve(router, "catalog.read", wire::Role::node, wire::Lane::control,
@@ -57,7 +60,8 @@ Result<> RelayedKv::read_members() {
 Result<> RelayedKv::put_member(const Row<Member>& row) {
   const auto reply = relay_patiently("catalog.register", {{"member", row.value}, {"modified", row.modified}});
   if (!reply) return Change().put(row).commit(direct_.kv);
-  if (!MT_TRY(*reply).value("stored", false)) return fail(Code::conflict, "a rival change to the catalog won");
+  if (!MT_TRY(*reply).value("stored", false))
+    return fail(Code::conflict, "a rival change to the catalog won");
   return {};
 }
 

@@ -1,8 +1,8 @@
 // Reads of the catalog, and a starting node's write, passed through the nodes that run its members.
 //
 // A node has a connection to one of those at all times, and one connection carries any number of calls.
-// Asking etcd itself takes a handshake for each attempt, and a rush of opens or starts on every node would swamp
-// it with those.
+// Asking etcd itself takes a handshake for each attempt, and a rush of opens or starts on every node would
+// swamp it with those.
 #pragma once
 
 #include <atomic>
@@ -15,8 +15,8 @@ namespace microtome::control {
 // The addresses of those nodes, the nearest first. Empty on one of them. It must not block.
 using CatalogHosts = std::function<std::vector<std::string>()>;
 
-// Relays reads of single keys, and serves catalog.read, catalog.pending, catalog.members and catalog.register. Everything else goes straight to
-// the context's catalog. `direct` must outlive it.
+// Relays reads of single keys, and serves catalog.read, catalog.pending, catalog.members and
+// catalog.register. Everything else goes straight to the context's catalog. `direct` must outlive it.
 class RelayedKv final : public catalog::Kv {
  public:
   RelayedKv(wire::Router& router, const Context& direct, CatalogHosts hosts);

@@ -14,8 +14,7 @@ namespace microtome::control {
 class Election {
  public:
   // `relayed` reads the same catalog through the nodes that run its members.
-  Election(const Context& context, RelayedKv& relayed, std::string address,
-           std::optional<std::uint32_t> rack)
+  Election(const Context& context, RelayedKv& relayed, std::string address, std::optional<std::uint32_t> rack)
       : context_(context), relayed_(relayed), self_{context.self, std::move(address)}, rack_(rack) {}
   ~Election() { resign(); }
   Election(const Election&) = delete;

@@ -150,20 +150,22 @@ void CommitStore::load_commits(const Copies& copies) {
     if (!known.contains(copy.first)) news.push_back(&copy);
   }
   const std::size_t batches = (news.size() + kParsedAtOnce - 1) / kParsedAtOnce;
-  parallel_each(batches, batches > 1 ? std::min(kParsers, std::size_t{usable_cores()}) : 0, [&](std::size_t batch) {
-    for (const auto* copy : news | std::views::drop(batch * kParsedAtOnce) | std::views::take(kParsedAtOnce)) {
-      const auto& [text, found] = *copy;
-      const auto commit = parse_row<CommitRecord>({std::string(found.key), std::string(text)});
-      if (!commit || commit->value.format != kFormat) {
-        spdlog::warn("ignoring the unreadable note {}", found.key);
-        continue;
-      }
-      Kept next{commit->value.rank(), std::string(text)};
-      const std::scoped_lock lock(mutex_);
-      const auto [kept, first] = kept_.try_emplace(commit->value.name);
-      if (first || kept->second.rank < next.rank) kept->second = std::move(next);
-    }
-  });
+  parallel_each(batches, batches > 1 ? std::min(kParsers, std::size_t{usable_cores()}) : 0,
+                [&](std::size_t batch) {
+                  for (const auto* copy :
+                       news | std::views::drop(batch * kParsedAtOnce) | std::views::take(kParsedAtOnce)) {
+                    const auto& [text, found] = *copy;
+                    const auto commit = parse_row<CommitRecord>({std::string(found.key), std::string(text)});
+                    if (!commit || commit->value.format != kFormat) {
+                      spdlog::warn("ignoring the unreadable note {}", found.key);
+                      continue;
+                    }
+                    Kept next{commit->value.rank(), std::string(text)};
+                    const std::scoped_lock lock(mutex_);
+                    const auto [kept, first] = kept_.try_emplace(commit->value.name);
+                    if (first || kept->second.rank < next.rank) kept->second = std::move(next);
+                  }
+                });
 }
 
 void CommitStore::note_spared(const Paths& unread) {
@@ -219,7 +221,8 @@ void CommitStore::mend() {
   for (const auto& [key, text] : notes) ++copies.try_emplace(text, key).first->second.count;
   load_commits(copies);
   const auto disks_after = store_.status();
-  if (sight_ != Sight::all) sight_ = std::max(sight_.load(), std::min(sight_of(disks), sight_of(disks_after)));
+  if (sight_ != Sight::all)
+    sight_ = std::max(sight_.load(), std::min(sight_of(disks), sight_of(disks_after)));
 
   const std::size_t wanted = std::ranges::count_if(disks_after, &store::DiskStatus::changeable) > 1 ? 2 : 1;
   if (!fence_.swept.empty() && fences < wanted) std::ignore = store_.put_note(kFenceKey, dump(fence_));

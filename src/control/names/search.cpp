@@ -75,7 +75,8 @@ Result<Scanned> scan_candidates(const Context& context, Search search, const Vis
   }
   // Reading every entry can take minutes, so the controller is asked again after each stretch of them.
   for (bool first = true;; first = false) {
-    if (const Scanned scanned = MT_TRY(scan_by_controller(context, search, visit)); scanned != Scanned::in_part)
+    if (const Scanned scanned = MT_TRY(scan_by_controller(context, search, visit));
+        scanned != Scanned::in_part)
       return first ? scanned : Scanned::entries;
     std::size_t visited = 0;
     std::string last_key;

@@ -50,9 +50,11 @@ NodeSet Jobs::present(NodeSet nodes) {
 }
 
 Result<> Jobs::replicate_again(const std::string& name) {
-  const auto [lost, unfinished] = audit_.with([&](Mirror& mirror) {
+  bool unfinished = false;
+  const bool lost = audit_.with([&](Mirror& mirror) {
     ScanState& scan = mirror.scans.at(name);
-    return std::pair(std::exchange(scan.commit_lost, false), !scan.replicated);
+    unfinished = !scan.replicated;
+    return std::exchange(scan.commit_lost, false);
   });
   // Reading finishes a change, if its maker has not. The planner then judges the replicas that it got.
   auto row = read_name(context_, name);

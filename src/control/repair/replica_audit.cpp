@@ -85,7 +85,7 @@ void ReplicaAudit::for_each_scan(const ScanVisitor& visit) {
   }
 }
 
-void ReplicaAudit::for_each_in(std::set<std::string> Mirror::*subjects, const ScanVisitor& visit) {
+void ReplicaAudit::for_each_in(std::set<std::string> Mirror::* subjects, const ScanVisitor& visit) {
   for (std::string from;;) {
     const std::scoped_lock lock(mutex_);
     const std::set<std::string>& all = mirror_.*subjects;

@@ -79,7 +79,7 @@ class ReplicaAudit {
   // heartbeat.
   void for_each_scan(const ScanVisitor& visit);
   // The same for the subjects in one of the mirror's sets.
-  void for_each_in(std::set<std::string> Mirror::*subjects, const ScanVisitor& visit);
+  void for_each_in(std::set<std::string> Mirror::* subjects, const ScanVisitor& visit);
   SearchIndex::Snapshot search_index() {
     return with([](Mirror& mirror) { return mirror.search_index.snapshot(); });
   }

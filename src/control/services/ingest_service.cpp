@@ -163,7 +163,8 @@ using catalog::name_taken;
 // The nonce is drawn here, so that a repeated request cannot revive an ingest that has ended.
 Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, Surveys& surveys,
                                                         const Settings& settings, Pending pending,
-                                                        const catalog::IngestPlan& plan, bool whole, std::uint64_t spread_bytes) {
+                                                        const catalog::IngestPlan& plan, bool whole,
+                                                        std::uint64_t spread_bytes) {
   const std::string name = pending.name;
   // This node may not have heard of the change yet.
   if (settings.copies != context.view.get()->settings.copies) context.view.heed_catalog(settings, false);
@@ -212,8 +213,8 @@ Result<std::optional<catalog::PendingIngest>> try_begin(const Context& context, 
   return MT_TRY(change.attempt(context.kv)) ? std::optional(ingest) : std::nullopt;
 }
 
-Result<Json> begin(const std::shared_ptr<Surveys>& surveys, std::uint64_t spread_bytes, const Context& context,
-                   const wire::Principal& who, const Json& in) {
+Result<Json> begin(const std::shared_ptr<Surveys>& surveys, std::uint64_t spread_bytes,
+                   const Context& context, const wire::Principal& who, const Json& in) {
   const std::string name = MT_TRY(permitted_name(who, in.at("name")));
   const auto plan = in.value("plan", catalog::IngestPlan());
   if (plan.shares == 0 || plan.shares > catalog::kMostShares)
@@ -233,7 +234,8 @@ Result<Json> begin(const std::shared_ptr<Surveys>& surveys, std::uint64_t spread
     const Settings settings = MT_TRY(read_sound_meta(ahead.context())).value.settings;
     // A client of release 0.7 knows only striped cubes.
     const bool whole = settings.formats.written >= 2 && in.value("format_level", 1) >= 2;
-    if (auto ingest = MT_TRY(try_begin(ahead.context(), *surveys, settings, pending, plan, whole, spread_bytes))) {
+    if (auto ingest =
+            MT_TRY(try_begin(ahead.context(), *surveys, settings, pending, plan, whole, spread_bytes))) {
       ingest->format_level = settings.formats.written;
       return Json{{"ingest", *ingest}};
     }
@@ -461,7 +463,8 @@ Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change
   return change.put(row).put(key::garbage(id), Garbage{id, ingest.name, 0, ingest.nodes}).attempt(context.kv);
 }
 
-void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay, std::uint64_t spread_bytes) {
+void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay,
+                   std::uint64_t spread_bytes) {
   const auto add = [&](const char* name, auto method) {
     serve(router, name, wire::Role::ingest, wire::Lane::control,
           std::bind_front(std::move(method), std::cref(context)));

@@ -12,7 +12,8 @@ void serve_scans(wire::Router& router, const Context& context);
 void serve_edits(wire::Router& router, const Context& context);
 
 // ingest.begin, ingest.renew, ingest.commit and ingest.abandon. See catalog::width_for for `spread_bytes`.
-void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay, std::uint64_t spread_bytes);
+void serve_ingests(wire::Router& router, const Context& context, RelayedKv& relay,
+                   std::uint64_t spread_bytes);
 
 // An ingest is `given_up` in answer to a client, which knows of it. No client hears that one has `expired`.
 enum class IngestEnd : std::uint8_t { committed, given_up, expired };
