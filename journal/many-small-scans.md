@@ -55,7 +55,7 @@ In these runs a `status` followed each ingest, so the CPU includes one a second.
 | `status`, median ms | 48, 45 | 39, 44 | 12,219, 13,022 | 79, 92 |
 
 An ingest is as quick as on an empty node. **The aims of 5% of a core, and of 1.2 times for `status`, are missed.** A profile of the second run, which it slowed, shows no listing of segments.
-Its largest part, about a quarter, is the controller counting every scan for each `status` (`Counter::count`). That count should be kept as scans change.
+Its largest part, about a quarter, is the controller counting every scan for each `status` (`Counter::count`). That count is [now kept as scans change](starting-many.md#at-rest).
 
 Timed apart, at 25,000 versions, the new build took 12.7% and 8.3% of a core, against 5.0% and 4.5% when empty. An ingest took 121 and 120 ms against 108 and 123, and `status` 61 and 72 against 44 and 45.
 The second run's profile was flat, and showed the scrub starting. So an empty node's ingests alone nearly use up the aim.

@@ -1,0 +1,47 @@
+# Narrow scans, and a small scan's fixed cost
+
+## The problem
+
+A 5 MB series went to every disk of up to 15 nodes, and made 68 to 153 files. Through `import` on six nodes of eight disks it cost 243 calls, 40 requests to etcd and 300 ms of CPU.
+No function had 4% of the profile. Over half was the kernel, mostly waking threads, so we counted calls and files and did not tune code.
+
+## Width
+
+A layout of format 5 has a *width*: one for each 8 MiB of voxels. So many nodes are dealt its cubes, and each uses so many disks. Past 120 MiB there is no limit.
+
+| Option | Why not, or why |
+|---|---|
+| Work the width out from the shape | It needs no field, but the constant would be part of the stored format |
+| **Store it in the layout** | Chosen. Repair, joins and a third copy keep a scan narrow with no rule of their own, since its cubes have only so many keys |
+| One disk on each node, whatever the width | By arithmetic, a cold slice of a 52 MB CT would take about 18 seeks on one hard disk. With as many disks as nodes, such a CT lies nearly as before |
+| One log on each disk for many scans | Not built. Width alone reaches 12 files, and with a log one torn write or a late compaction puts neighbours at risk |
+
+No file is shared and no step of a write has changed, so the store's power-cut tests stand as they were. Eight of the 12 files are the commit record, on two disks of four nodes.
+
+Most system tests fault a node or a disk beside a tiny scan, and would pass without testing anything if the scan lay elsewhere. So they set `MICROTOME_SPREAD_MB=0`, and `test_narrow_scans.py` runs the default.
+
+## Trips to the catalog
+
+| Cost | Change |
+|---|---|
+| Beginning an ingest read four keys one after another, and committing three | `ReadAhead` fetches them with one barrier. Answers keep their order, so the reasoning of each caller holds |
+| An import makes six searches for a series. Each took eight barriers and five pings, even to find nothing | The controller's assurance is enough for an empty result, and searches that arrive together share one |
+| Each search had every unmarked entry as a candidate, and helped to finish its commit. Commit records were sent 9 to 11 times, where 4 are needed | A name that is new while the controller follows hides no earlier state, and is a candidate only if it matches |
+| The controller sent again any commit record that it had once seen unmarked | It only reads the name, which finishes the change |
+| A search for one UID tested every distinct value | A block is first searched for the text. This was not timed |
+| A node synced one commit record at a time | Sixteen locks, by name. This was not timed, since tmpfs has no syncs |
+| Each ingest of over 4 MiB started four threads and shook hands, and each DICOM series walked the heap | The client keeps its senders, and only a long series tidies |
+
+**A read still writes to etcd's log.** The barrier is there because [etcd's own reads can be stale](reading-the-catalog.md). We looked for a check by Raft terms that would make them safe, and trusted none enough.
+
+We also let a small cluster reuse its survey of the nodes, as a large one does. A story in which a node dies just before the third ingest of a second failed, so that was dropped.
+
+## What each step gains
+
+`benchmarks/small_scans.py` imported 200 series of 5 MB into six nodes, in tmpfs. All shared four cores of a guest at a load of 45 to 70. Each row is one run, and only the last two were made together, so trust the counts.
+
+| | Files | CPU in ms: import, nodes, etcd | Series a second |
+|---|---|---|---|
+| Before | 68 | 80, 145, 79 | 10.9 |
+| Cheaper searches, no tidying, no second sending by the controller | 68 | 47, 98, 46 | 19.8 |
+| Also two nodes, kept senders, and keys read ahead | 28 | 39, 62, 39 | 26.3 |

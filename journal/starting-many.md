@@ -1,0 +1,38 @@
+# Starting many nodes, and a node with many scans
+
+## Hundreds of nodes on a few cores
+
+500 local nodes did not start on five cores, and 300 did not on four: after 60 s there had been five controllers. The profile was flat, with a fifth in libcrypto and a quarter in etcd.
+The log showed the cause's shape: etcd lost its quorum again and again, while no node did anything but register.
+
+Reads of single keys were already relayed through the voters' nodes. But each node wrote its own member's row, read all members, and looked at the pulse, by dialling etcd.
+That takes a mutual TLS handshake, and a request that is unanswered after 200 ms dials the next member. So a slow etcd was offered up to five handshakes for each node, and became slower.
+All three are now relayed, over the connection that a node already has. Only a node that stands for controller dials. They were timed only together.
+
+| Four cores of a busy guest, one run each | `up` | CPU in s: nodes, etcd |
+|---|---|---|
+| 300 nodes, before | Not ended after 60 s | 205, 61 |
+| 300 nodes | 10 s | 33, 2.6 |
+| 500 nodes | 25 s | 90, 6.0 |
+
+**1,000 were not run.** A node has 30 to 35 threads, and the guest allows 32,768 tasks in all. A node's CPU still grows with the cluster, from 0.11 s to 0.18.
+
+## A node with 100,000 versions
+
+Two nodes of eight disks in tmpfs each held 100,000 planted scans of one extent, and so 200,000 notes. They started together on four cores at a load of 55 to 75.
+
+| | Until it serves |
+|---|---|
+| Before, under a profiler | About 34 s, of which 26 in reading the notes |
+| `stat` and `open` are handed to a thread 32 at a time, callers ask for notes by prefix, and each commit record is parsed once, on several threads | 9.2 s, and 6.5 for one node alone |
+
+A fifth of that last run was in switching threads, so files that are opened together are now closed together too.
+
+A node still reads every note. On hard disks that is a seek each, or 200 s for these. A file that sums them up would spare that, but a purge would have to erase from it too. It was not built.
+
+## At rest
+
+`status` now takes its counts from totals that follow each change, and visits only scans that lack extents, unless a holder is absent. It took 32 to 38 ms beside those scans.
+
+The two nodes used 4.3 and 7.6% of a core at rest, and 8.3 and 9.5% at one ingest a second. Most of the first was the scrub, which read 128 notes a second, since each counted as 32 KiB.
+That is also all the seeks of a hard disk. Each now counts as 128 KiB.
