@@ -78,13 +78,12 @@ def microtome(environment: dict[str, str], *words: object) -> float:
     return int(done.stderr.split()[-1]) / 1000
 
 
-def crc_of_scan(environment: dict[str, str], file: Path) -> int:
-    microtome(environment, "export", "scan", "-o", file)
+def crc_of_scan(environment: dict[str, str], shape: list[int], file: Path) -> int:
     crc = 0
-    with file.open("rb") as voxels:
-        while block := voxels.read(1 << 24):
-            crc = zlib.crc32(block, crc)
-    file.unlink()
+    for z in range(0, shape[0], 64):
+        size = f"{shape[2]},{shape[1]},{min(64, shape[0] - z)}"
+        microtome(environment, "export", "scan", "--start", f"0,0,{z}", "--size", size, "-o", file)
+        crc = zlib.crc32(file.read_bytes(), crc)
     return crc
 
 
@@ -122,7 +121,7 @@ def compare(options: argparse.Namespace, layout: str, front: Any, put: Any) -> N
             peak_mb = microtome(environment, "ingest", url, "--name", "scan")
             line += f" ingest {time.monotonic() - began:.2f} s, {len(front.requests)} requests,"
             line += f" {front.sent_bytes / 1e6:.0f} MB, peak {peak_mb:.0f} MB"
-            if crc_of_scan(environment, options.dir / "out.raw") != crc:
+            if crc_of_scan(environment, options.shape, options.dir / "out.raw") != crc:
                 sys.exit("The voxels differ.")
         finally:
             microtome(environment, "down", "--dir", options.dir / "cluster")

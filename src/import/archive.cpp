@@ -73,8 +73,8 @@ class Walk {
   }
 
   // The same on a server, where each folder takes a request, and a volume is listed at once.
-  void visit_url(const Path& path) {
-    if (formats::is_there(path)) return paths.push_back(path.native());
+  void visit_url(const Path& path, bool is_folder) {
+    if (!is_folder && formats::is_there(path)) return paths.push_back(path.native());
     if (formats::is_volume_folder(path)) {
       Item& volume = contents_.items[path] = {path};
       const auto count = [&](std::string_view /*name*/, const formats::remote::Object& file) {
@@ -85,14 +85,14 @@ class Walk {
         std::ignore = (*mount)->for_each_file(path, count);
       if (!formats::is_folder(path / "labels")) return;
       for (const formats::Entry& entry : entries_in(path / "labels")) {
-        if (entry.is_folder && is_zarr_image(entry.path)) visit_url(entry.path);
+        if (entry.is_folder && is_zarr_image(entry.path)) visit_url(entry.path, true);
       }
       return;
     }
     for (const formats::Entry& entry : entries_in(path)) {
       if (entry.path.filename().native().starts_with('.')) continue;
       if (entry.is_folder) std::ignore = formats::is_folder(entry.path);  // Its listing answers what follows.
-      visit_url(entry.path);
+      visit_url(entry.path, entry.is_folder);
     }
   }
 
@@ -328,7 +328,9 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
   Walk walk(root_, contents);
   const bool is_folder = formats::is_folder(root_);
   const bool remote = formats::is_url(root_);
-  remote ? walk.visit_url(root_) : walk.visit(root_, is_folder);
+  remote ? walk.visit_url(root_, is_folder) : walk.visit(root_, is_folder);
+  // A look that failed may have hidden a volume.
+  if (remote) MT_TRY(MT_TRY(formats::remote::Mount::of(root_))->verdict(root_));
   std::ranges::sort(walk.paths);
   Files files(walk.paths.size());
   std::mutex mutex;
@@ -342,8 +344,6 @@ Result<Contents> Archive::survey(const std::stop_token& stop) {
     contents.unreadable[walk.paths[i]] = readable.error();
     return {};
   }));
-  // A look that failed may have hidden a volume, or made a slice seem to be no image.
-  if (remote) MT_TRY(MT_TRY(formats::remote::Mount::of(root_))->verdict(root_));
   known_ = std::make_shared<Files>(std::move(files));
   const Files marked = with_parts_as_slices(with_damaged_as_stacks(*known_), joins_stacks_);
   const Sorter sorter(marked);

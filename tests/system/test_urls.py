@@ -358,6 +358,22 @@ def test_import_stores_a_bucket_once(site):
     assert "cannot be watched" in site.program()(*command, "--watch", status=2).stderr
 
 
+def test_import_reports_an_object_that_it_cannot_read_and_goes_on(site):
+    (site.root / "scans/cold.nii").write_bytes(bytes(1000))
+    site.front.fault = on_fetch(lambda _: s3_error(403, "InvalidObjectState"), "/scans/cold.nii")
+    done = site.program().json("import", "s3://scans", "--project", next(names), status=2)
+    assert [each["path"] for each in done["imported"]] == [ZARR]
+    assert ["InvalidObjectState" in each["message"] for each in done["failed"]] == [True]
+
+
+def test_a_scan_that_outgrows_the_spool_is_fetched_once_too(site):
+    """The budget gives the spool room for 488 of the 720 chunks."""
+    volume = np.tile(VOLUME[:SIDE, :SIDE, :SIDE] % 2 + 1, (20, 6, 6))
+    write_zarr(site.root / "scans/deep.zarr", volume)
+    site.assert_stores("s3://scans/deep.zarr", "--memory-mb", 32, volume=volume)
+    assert [count for (path, _), count in site.front.fetches().items() if is_chunk(path)] == [1] * 720
+
+
 @pytest.mark.skipif(not (PEER_PYTHON and WEED), reason="set MICROTOME_PEER_PYTHON and MICROTOME_WEED")
 def test_other_writers_files_read_from_a_real_server_as_from_a_disk(cluster, tmp_path):
     (written := tmp_path / "scans/a b+é=").mkdir(parents=True)
