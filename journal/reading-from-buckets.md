@@ -39,6 +39,33 @@ A wrong guess: that fetching ahead needed no end. One share of four then fetched
 
 A listing's rows are in a temporary file too, behind an index of 8-byte slots.
 
+## Measured
+
+`benchmarks/bucket.py`, on three cores of a busy machine. SeaweedFS 4.18 stands behind a proxy that adds 50 ms to each request and carries 25 MB/s, so the link is simulated, with no loss or slow start.
+The scan is 604 MB of noise in 1,152 chunks of 64³. Each row is three turns with TensorStore 0.1.65, and every ingest's voxels were compared with those written.
+
+| Layout | TensorStore's read, s | Ingest, s | Worst ratio in a turn | Requests: TensorStore | Ours |
+|---|---|---|---|---|---|
+| Zarr 2 | 24.51, 24.51, 24.52 | 25.46, 25.47, 25.38 | 1.04 | 1,153 | 1,163 |
+| Zarr 3, 64 chunks a shard | 25.69, 25.19, 25.47 | 25.21, 25.26, 25.61 | 1.01 | 19 | 1,179 |
+| N5 | 24.54, 24.52, 24.52 | 25.53, 25.73, 25.79 | 1.05 | 1,153 | 1,160 |
+| Precomputed | 24.51, 24.59, 24.52 | 25.86, 25.54, 25.38 | 1.06 | 1,153 | 1,160 |
+| Zarr 2 from the tests' own web server | 24.46, 24.52, 24.50 | 29.09, 29.06, 27.83 | 1.19 | 1,153 | 3,467 |
+
+The aim was 1.1 times the read and 1.05 requests a chunk. A web server misses both, by its two HEADs a chunk.
+
+On that link, one run each from the tests' own server took 7.2 s for a raw file of 157 MB, 7.1 for a TIFF and 7.6 for 300 DICOM files. Their bytes alone take 6.3 s.
+
+| Peak memory in MB, of a budget of 1,000, with no limit on the link's rate | From the bucket | From a disk |
+|---|---|---|
+| 768² × 512 | 333, 332 | 300 |
+| Ten times as deep | 441, 439 | 336 |
+| Ten times the size, with four times the plane | 545, 542 | Not run |
+
+We did not find why the bucket's peak rises by more than the disk's. It does not follow the number of chunks: through 34,560 constant chunks, or 18 GB, the process held 241 MB after 5 s and 259 MB at the end. The spool stayed near 1 GB.
+
+To judge absent chunks, the next level's were first fetched one at a time. A ball that leaves out 2,699 of 4,096 chunks took 8.4 to 8.5 s, and takes 3.5 to 3.8 s now that they are fetched together.
+
 ## Python's arrays
 
 An array's own library fetches its chunks, so the package asks it for whole chunks, 32 MiB at a time, and holds one layer. A chunk is read once with `read_once=True`.
@@ -53,4 +80,4 @@ They are renamed, as auditwheel does, with the `patchelf` that the archive needs
 
 - Neighbouring chunks of a shard are not fetched as one range. TensorStore reads a whole shard with one request, and we make one a chunk.
 - A listing is one chain of pages. At 50 ms a page, 30 million chunks would take 25 minutes, twice, in every share.
-- To judge absent chunks, the next level's chunks are fetched one at a time.
+- A volume of a wide type that outgrows the spool is fetched twice, since its values are read first to choose a type.

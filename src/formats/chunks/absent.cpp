@@ -60,6 +60,12 @@ Result<std::uint64_t> count_present(const View& view, const Dims& dims) {
   return count;
 }
 
+// A server's chunks would otherwise come one round trip after another.
+Result<> fetch_early(const View& view, const Box& chunk) {
+  if (!view.array.fetch_chunk || !is_url(view.array.folder)) return {};
+  return view.array.fetch_chunk(view.chunks_of(chunk).first);
+}
+
 // The plane of a chunk that borders on an absent one, and a plane further in.
 struct Face {
   Box outer;
@@ -77,8 +83,7 @@ Result<> add_faces(const View& view, const Dims& dims, const Box& chunk, std::ve
     for (const std::int64_t way : {-1, 1}) {
       const std::int64_t edge = chunk.start[i] + (way < 0 ? 0 : chunk.size[i] - 1);
       if (MT_TRY(view.array.has_chunk(view.chunks_of(plane(edge + way)).first))) continue;
-      if (view.array.fetch_chunk && is_url(view.array.folder))
-        MT_TRY(view.array.fetch_chunk(view.chunks_of(chunk).first));
+      MT_TRY(fetch_early(view, chunk));
       faces.push_back({plane(edge), plane(edge - (way * kTaperPlanes))});
     }
   }
@@ -218,7 +223,7 @@ Result<bool> shows_data(const Opening& opening, const View& view, const View& le
   const Dims chunk = view.chunk_dims(dims);
   const auto exists = [&](const Box& box) { return array.has_chunk(view.chunks_of(box).first); };
   const auto judge = [&](const Box& box) -> Result<> {
-    if (found || MT_TRY(exists(box))) return {};
+    if (found) return {};
     Box inner = made_from(box, chunk, dims, coarse);
     // A filter reaches right through a small chunk, so one is judged only if all within reach are absent too.
     if (inner.voxels() == 0) {
@@ -236,9 +241,20 @@ Result<bool> shows_data(const Opening& opening, const View& view, const View& le
     if (inside > 0) found = inside >= kRinging * MT_TRY(peak(surroundings(inner, coarse, 2 * kFilterReach)));
     return {};
   };
+  std::vector<Box> gaps;
+  const auto judge_gaps = [&]() -> Result<> {
+    for (const Box& gap : std::exchange(gaps, {})) MT_TRY(judge(gap));
+    return {};
+  };
   MT_TRY(for_each_present(level, coarse, [&](const Box& present) {
-    return for_each_box(chunks_under(present, chunk, dims, coarse), chunk, judge);
+    return for_each_box(chunks_under(present, chunk, dims, coarse), chunk, [&](const Box& box) -> Result<> {
+      if (found || MT_TRY(exists(box))) return {};
+      MT_TRY(fetch_early(level, present));
+      gaps.push_back(box);
+      return gaps.size() < kFacesAtOnce ? Result<>() : judge_gaps();
+    });
   }));
+  MT_TRY(judge_gaps());
   return found;
 }
 
