@@ -359,10 +359,11 @@ def test_import_stores_a_bucket_once(site):
 
 
 def test_import_reports_an_object_that_it_cannot_read_and_goes_on(site):
+    (site.root / "scans/a.zarr").rename(site.root / "scans/warm.zarr")  # Another test imports that URL.
     (site.root / "scans/cold.nii").write_bytes(bytes(1000))
     site.front.fault = on_fetch(lambda _: s3_error(403, "InvalidObjectState"), "/scans/cold.nii")
     done = site.program().json("import", "s3://scans", "--project", next(names), status=2)
-    assert [each["path"] for each in done["imported"]] == [ZARR]
+    assert [each["path"] for each in done["imported"]] == ["s3://scans/warm.zarr"]
     assert ["InvalidObjectState" in each["message"] for each in done["failed"]] == [True]
 
 
