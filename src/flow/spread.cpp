@@ -31,6 +31,8 @@ constexpr Duration kPayback = 500ms;  // An extent stays in a moving plane for a
 constexpr double kAtOnce = 12;  // A loan that pays so many times in kPayback does so well within a frame.
 constexpr double kAtOnceInTeam = 5;  // Each team borrows for itself, so it too needs viewers: about 40.
 constexpr double kLeastCrowd = 80;   // Asks a second: about six viewers.
+constexpr double kLeastClass = 200;  // The same, of a crowd that is worth reading from every holder's disks.
+constexpr double kSharedCredit = 0.25;
 constexpr double kHysteresis = 2;
 constexpr double kMaxCredit = 5;
 constexpr Duration kLongestRest = 5s;
@@ -44,9 +46,9 @@ double break_even(const Job& job) {
 
 }  // namespace
 
-Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
-           std::span<const Token> tokens)
-    : salt_(salt), team_(std::move(team)) {
+Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped,
+           std::span<const ExtentId> extents, std::span<const Token> tokens)
+    : salt_(salt), striped_(striped), team_(std::move(team)) {
   MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
   for (std::size_t index = 0; index < extents.size(); ++index) {
     if (tokens[index].cube) continue;
@@ -57,6 +59,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
   std::vector<Pile*> piles;
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
+  choose_lenders(piles);
   share_room(std::ranges::count_if(tokens, [](const Token& token) { return !token.cube; }), teams);
 
   for (Pile* pile : piles) {
@@ -76,15 +79,41 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
   }
 }
 
+// A node with several of the plane's whole cubes would lend far more than others, so its partners take lots
+// from it. Stripes are even enough.
+void Deal::choose_lenders(std::span<Pile* const> piles) {
+  boost::unordered_flat_map<NodeId, std::uint32_t> lent;
+  for (Pile* pile : piles) {
+    for (std::size_t number = 0; number < lots_for(pile->holders.size()); ++number) {
+      Lot& lot = pile->lots[number];
+      lot.lender = lender_of_lot(number);
+      if (!striped_) lent[pile->holders[lot.lender]] += lot.extents;
+    }
+  }
+  if (striped_) return;
+  const auto lent_by = [&](NodeId node) { return lent.at(node); };
+  for (std::size_t turn = 0; turn < 2 * piles.size(); ++turn) {
+    Pile* pile = piles[turn % piles.size()];
+    for (Lot& lot : std::span(pile->lots).first(lots_for(pile->holders.size()))) {
+      const NodeId least = std::ranges::min(pile->holders, {}, lent_by);
+      const std::uint32_t extents = lot.extents;
+      if (lent_by(least) + extents >= lent_by(pile->holders[lot.lender])) continue;
+      lent.at(pile->holders[lot.lender]) -= extents;
+      lent.at(least) += extents;
+      lot.lender = pile->holders.index_of(least);
+    }
+  }
+}
+
 // After a jump, every slice waits for the links of the nodes that lend most.
 void Deal::share_room(std::size_t extents, std::size_t teams) {
   const auto seats = static_cast<float>(team_.size());
   const float mean = static_cast<float>(extents) / seats;
   std::vector<float> lent(team_.size());
   for (const auto& [key, pile] : piles_) {
-    for (Place place = 0, lot = 0; place < pile.holders.size(); ++place) {
+    for (Place place = 0; place < pile.holders.size(); ++place) {
       std::uint32_t count = 0;
-      for (; lot < lots_for(place + 1); ++lot) count += pile.lots[lot].extents;
+      for (const Lot& lot : pile.lots) count += lot.lender == place ? lot.extents : 0;
       if (const Seat seat = seat_of(pile.holders[place]); seat != kNoSeat)
         lent[seat] += static_cast<float>(count * teams) / mean;
     }
@@ -99,12 +128,22 @@ void Deal::share_room(std::size_t extents, std::size_t teams) {
   for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
 }
 
-std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) {
+std::size_t Deal::lots_for(std::size_t holders) const {
+  return striped_ ? 1 + (kStripes * (holders - 1)) : kLotsOfCopy * holders;
+}
+
+std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) const {
   return (mix64(~std::uint64_t{extent}) >> 32) * lots_for(holders.size()) >> 32;
 }
 
-std::size_t Deal::lender_of(ExtentId extent, const Holders& holders) {
-  return divide_up(lot_of(extent, holders), kStripes);
+Place Deal::lender_of_lot(std::size_t lot) const {
+  return striped_ ? divide_up(lot, kStripes) : lot / kLotsOfCopy;
+}
+
+Place Deal::lender_of(ExtentId extent, const Holders& holders) const {
+  const std::size_t lot = lot_of(extent, holders);
+  const auto pile = piles_.find(key_of(holders));
+  return pile != piles_.end() ? pile->second.lots[lot].lender : lender_of_lot(lot);
 }
 
 std::uint64_t Deal::key_of(const Holders& holders) const {
@@ -123,9 +162,11 @@ Deal::Seat Deal::seat_of(NodeId node) const {
 }
 
 // What one node lends of a unit tries the same seats in the same order. So loans are few and large, and nodes
-// need few connections to one another.
+// need few connections to one another. Half of a cube would overflow many seats, and clients would differ
+// over which, so a whole copy is dealt in quarters.
 Deal::Seat Deal::hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const {
-  std::uint64_t hash = mix64(salt_ + holders[0]) + holders[divide_up(lot, kStripes)];
+  std::uint64_t hash = mix64(salt_ + holders[0]) + holders[lender_of_lot(lot)];
+  if (!striped_) hash = mix64(hash) + (lot % kLotsOfCopy / 2);
   for (std::size_t tried = 0; tried < kHashedTries + team_.size(); ++tried) {
     hash = tried < kHashedTries ? mix64(hash) : hash + 1;
     if (const auto seat = static_cast<Seat>(hash % team_.size()); has_room(seat, extents)) return seat;
@@ -181,8 +222,8 @@ std::size_t Spread::teams_for(std::size_t extents) const {
   return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
 }
 
-std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents,
-                                   Duration waited) const {
+std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents, Duration waited,
+                                   Time now) const {
   if (!may_spread(job)) return 0;
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job.stats.extents);
@@ -191,15 +232,34 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
                                             : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
-  return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, paybacks * break_even(job)}));
+  // Once all of a class share the holders, each of those sees only half of it. The rest is for chance.
+  const double seen = is_shared(job, now) && shared_.at(job.order.nonce).credit > kMaxCredit - 1 ? 0.7 : 1;
+  return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, seen * paybacks * break_even(job)}));
 }
 
 std::uint32_t Spread::borrow_from(const Job& job) { return static_cast<std::uint32_t>(break_even(job)); }
 
-void Spread::on_crowd(const Job& job, Time now) {
-  boost::unordered::erase_if(hot_,
+Spread::Heat& Spread::heat_of(Heats& heats, const Job& job, Time now) {
+  boost::unordered::erase_if(heats,
                              [&](const auto& entry) { return now - entry.second.used_at > kLongestRest; });
-  hot_[job.order.nonce] = {kMaxCredit, now};
+  return heats[job.order.nonce];
+}
+
+void Spread::on_crowd(const Job& job, Time now) { heat_of(hot_, job, now) = {kMaxCredit, now}; }
+
+// Sharing a striped copy would cost a message for each stripe.
+void Spread::on_held_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
+  const bool crowded = popularity >= kLeastClass / (is_shared(job, now) ? 2 * kHysteresis : 1);
+  if (job.striped || !may_spread(job) || (!crowded && !shared_.contains(job.order.nonce))) return;
+  Heat& heat = heat_of(shared_, job, now);
+  const double part = static_cast<double>(extents) / job.stats.extents;
+  heat = {std::clamp(heat.credit + (crowded ? part : -part), 0.0, kMaxCredit), now};
+}
+
+bool Spread::is_shared(const Job& job, Time now) const {
+  const auto found = may_spread(job) ? shared_.find(job.order.nonce) : shared_.end();
+  return found != shared_.end() && found->second.credit > kSharedCredit &&
+         now - found->second.used_at <= kLongestRest;
 }
 
 void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
@@ -231,7 +291,7 @@ std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const Ext
     Peer& peer = *team.emplace_back(&peers_[members_[at]]);
     peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
   }
-  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, extents, tokens);
+  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, job.striped, extents, tokens);
 }
 
 }  // namespace microtome::flow

@@ -30,8 +30,9 @@ void expect_no_errors(const SimSite& site) {
 }
 
 TEST(HotScan, OverwhelmsItsHoldersUnlessItIsSpread) {
-  for (const bool spreads : {false, true}) {
+  for (const auto& [spreads, whole] : {std::pair{false, false}, {true, false}, {true, true}}) {
     SiteOptions options = small_site(1, 1400ms);
+    options.whole_cubes = whole;
     options.spreads = spreads;
     SimSite site(options);
     site.run_until(2500ms);
@@ -48,7 +49,7 @@ TEST(HotScan, OverwhelmsItsHoldersUnlessItIsSpread) {
 
 // The one case at full size: 300 of 400 viewers on a huge scan, whose holders are half busy already.
 TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
-  SimSite site({.seed = 2, .coarseness = 4, .crowd_from = 150ms, .length = 750ms});
+  SimSite site({.seed = 2, .whole_cubes = false, .coarseness = 4, .crowd_from = 150ms, .length = 750ms});
   site.run_until(2s);
   expect_no_errors(site);
   EXPECT_LT(site.wait_ms(0.99, true, 150ms, 750ms), 400);
@@ -67,6 +68,7 @@ TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
   std::size_t dealt = 0;
   for (std::uint64_t seed = 5; seed <= 10; ++seed) {
     SiteOptions options = small_site(seed, 1900ms);
+    options.whole_cubes = false;
     options.width = 640;
     options.coarseness = 2;
     options.node_bytes_per_s = 20e6;
@@ -126,6 +128,7 @@ TEST(HotScan, HoldersServeItWhenLoansAreLostOrDamaged) {
   for (const bool lost : {false, true}) {
     SiteOptions options = small_site(5, 1400ms);
     options.viewers = 16;
+    options.whole_cubes = !lost;
     SimSite site(options);
     lost ? site.cut_nodes_apart() : site.damage_loans(2);
     site.run_until(4s);
@@ -206,6 +209,45 @@ TEST(HotScan, ACrowdIsNotSpreadOverTeamsThatWouldEachHaveFewViewers) {
   EXPECT_EQ(site.totals.borrowed, 0);
 }
 
+// The first holders cannot bear this class, and loans would not pay for it.
+TEST(HotScan, AClassIsSharedAmongTheHoldersOfWholeCubesAndBorrowsNothing) {
+  SimSite site({.viewers = 107,
+                .node_bytes_per_s = 200e6,
+                .supersedes = true,
+                .coarseness = 4,
+                .crowd_from = 250ms,
+                .length = 1s});
+  site.run_until(2s);
+  EXPECT_EQ(site.totals.borrowed, 0);
+  EXPECT_LT(site.wait_ms(0.99, true, 600ms, 1s), 30);
+}
+
+TEST(HotScan, TheHoldersOfAWholeCubeLendEqualPartsOfIt) {
+  Peer peer;
+  for (const Holders holders : {Holders{1, 2}, Holders{1, 2, 3}}) {
+    const Deal deal(0, {&peer}, 1, false, {}, {});
+    std::array<double, Holders::kMaxCopies> lent{};
+    for (ExtentId extent = 0; extent < 3000; ++extent) ++lent.at(deal.lender_of(extent, holders));
+    for (Place place = 0; place < holders.size(); ++place)
+      EXPECT_NEAR(lent.at(place) * static_cast<double>(holders.size()), 3000, 200);
+  }
+}
+
+TEST(HotScan, AHolderOfManyCubesOfThePlaneLendsNoMoreThanItsPartners) {
+  Peer peer;
+  std::vector<ExtentId> extents;
+  std::vector<Token> tokens;
+  for (ExtentId extent = 0; extent < 3000; ++extent) {
+    extents.push_back(extent);
+    tokens.emplace_back(Route{{0, 1 + (extent % 3)}, extent % 3});
+  }
+  const Deal deal(0, {&peer}, 1, false, extents, tokens);
+  const auto lent_by_it = [&](ExtentId extent) {
+    return deal.lender_of(extent, tokens[extent].holders) == 0;
+  };
+  EXPECT_NEAR(std::ranges::count_if(extents, lent_by_it), 750, 100);
+}
+
 TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
   SiteOptions options = site_of_people(22);
   options.width = 640;
@@ -214,6 +256,15 @@ TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
   options.ct_step = 0.5;
   const double p99_ms = onset_p99_ms(options, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 200), "p99_ms");
+}
+
+TEST(KnownIssues, ALargeCrowdSettlesAsSoonOnWholeCubesAsOnStripes) {
+  SimSite site({.seed = 2, .coarseness = 4, .crowd_from = 150ms, .length = 750ms});
+  site.run_until(2s);
+  expect_no_errors(site);
+  EXPECT_LT(site.wait_ms(0.99, true, 150ms, 750ms), 400);
+  const double p99_ms = site.wait_ms(0.99, true, 650ms, 750ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 100), "p99_ms");
 }
 
 TEST(KnownIssues, ACrowdsStartBarelySlowsOtherViewers) {
