@@ -70,11 +70,24 @@ The marks were tried by themselves on 12 nodes that shared four busy cores, one 
 | 80 Mbit/s | 0.7.2 | 12 | 0 | 19 |
 | | Now, in one band | 8.1 | 0 | 20 |
 | | Now, in two | 0.2 | 0 | 24 |
+| | The same with whole cubes, and exports marked too | 0 | 0 | 23 |
 | 35 Mbit/s, which viewers overload | Without marks | 87 | 35 | 22 |
 | | With them, in two bands | 40 | 30 | 47 |
 
 We feared that strict bands would starve a repair on overloaded links. It took twice as long, and ended. A queue without bands gains nothing: there, each source's takers together still keep four extents each in its link, which is 13 ms at 1 Gbit/s.
 `fq_codel` ignores the marks but keeps flows apart. This kernel lacks it, so it was not tried. We set no DSCP, since we had no switch to try it on.
+
+## Small scans
+
+**The aim of 300 a second is missed.** `benchmarks/control/small_repair.py` killed three of 15 nodes in turn, with scans of 128×128×40 in memory. All processes shared four cores of a machine that other work overloaded.
+
+| Layouts | Scans on the lost node | Repaired a second | CPU ms for each: etcd; the controller's node; the other nodes |
+|---|---|---|---|
+| Striped | 600 of 600 | 34, 36, 38 | 16 to 18; 20; 40 to 44 |
+| Narrow | About 200 of 1,500 | 81, 59, 66 | 8 to 15; 7 to 14; 21 to 22 |
+
+Both had the new schedule, and 0.7.2 was not run beside them. The second row's repairs took only about 3 s, so the planner's tick and the polling of `status` weigh on it.
+Those times fill 2.5 to 3 of the four cores, and 300 a second would need 13 ms in all. Each move still makes its own calls, files and three transactions. Only etcd's requests are shared, and no batches were built.
 
 ## What we did not do
 
