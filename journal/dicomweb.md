@@ -56,6 +56,16 @@ The client and the servers shared three cores of a busy machine, and neither ser
 A viewer loads metadata and frames, which was 1.3 to 1.9 times as fast, and misses the aim of twice. The frames are bound by CPU: the client took 0.63 s in either case, Orthanc 1.8, our nodes 1.2 and the gateway 0.5.
 On ten idle cores a6e62e4a measured 3.7 to 4.5 times, with the same path.
 
+A frame takes a piece of 289 extents, each of which holds 31 planes. We tried one read for all 31 frames, with the gateway keeping the last four reads. Three runs each, by turns:
+
+| Seconds for 500 frames | Orthanc | One read for 31 |
+|---|---|---|
+| In order | 0.78 to 0.88 | 0.35 to 0.36 |
+| Shuffled | 0.85 to 1.00 | 3.03 to 3.16 |
+
+With the metadata that is 2.8 to 3.4 times Orthanc's speed in order, and about 0.4 times when shuffled. It stayed out. Such a read is bulk, so it waits behind viewers and is audited as a copy.
+The kept planes would also need an expiry and a place in the memory budget. Sharing a read only once a caller has asked for neighbouring planes might keep the gain without the loss. That is not built.
+
 ## What the checks found
 
 - OHIF's `Accept` header has quotes, so browsers ask leave to send it to another site. OHIF showed no picture until the gateway allowed that header.

@@ -25,7 +25,7 @@ Leaving sessions unlisted, as links are, would need a new kind of revocation by 
 
 On six nodes that shared three cores of a busy machine, a node took 7 ms to begin a session with 10 in the book, and 32 ms with 800. At 800 and one sign-on a second, each node used 12 ms of CPU a second more than at rest.
 The catalog's members serve every other node, so their share grows with the cluster. That was not measured.
-Slices of 512² through a gateway, drawn at random between a plain token and a session, had medians of 4.92 and 4.97, 4.90 and 4.94, 5.03 and 5.10, and 5.46 and 5.48 ms, over 3,000 each time. That is 0.4 to 1.3% more.
+Slices of 512² through a gateway, drawn at random between a plain token and a session, had medians of 4.92 and 4.97, 4.90 and 4.94, 5.03 and 5.10, and 5.46 and 5.48 ms, in four runs of 3,000 slices. That is 0.4 to 1.3% more.
 Runs of 600 by turns had seemed to show 5 to 42%, while the machine's load moved the plain token's own by as much.
 
 ## One flow for programs
