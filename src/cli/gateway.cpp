@@ -31,6 +31,7 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
                                         .provider_file = arguments.provider};
   // Renewal tools send SIGHUP. The gateway needs no signal, since it reads the files for each connection.
   (void)std::signal(SIGHUP, SIG_IGN);
+  // Until it serves, it has no reader to tell of a stop.
   for (const int signal : {SIGINT, SIGTERM}) (void)std::signal(signal, [](int) { std::_Exit(0); });
   return gateway::serve(options, [&](const std::string& url) { globals.print({{"url", url}}, url); });
 }

@@ -2,8 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
 #include <boost/url/url_view.hpp>
 
 #include <deque>
@@ -16,6 +18,7 @@
 #include "gateway/meters.h"
 #include "gateway/origins.h"
 #include "gateway/sign_on.h"
+#include "gateway/websocket.h"
 #include "ops/image_pool.h"
 #include "wire/socket.h"
 
@@ -27,6 +30,7 @@ using asio::ip::tcp;
 
 // One part in this many of the memory keeps images for reuse, and as much is left for connections.
 constexpr std::size_t kSpareShare = 16;
+constexpr Duration kClosePatience = 1s;  // At a stop, for the readers of WebSockets.
 
 unsigned network_threads() { return std::min(usable_cores(), 16U); }
 
@@ -56,20 +60,17 @@ Turns::Turn find_place(Commons& commons) {
   return place ? std::move(place) : commons.idlers.evict();
 }
 
-[[noreturn]] void accept_forever(tcp::acceptor& acceptor, std::optional<Certificate>& tls, Commons& commons) {
-  std::deque<asio::io_context> loops;
-  start_network_threads(loops);
-  std::thread([&commons] {
-    for (;; std::this_thread::sleep_for(tidy_heap())) commons.visitors.trim();
-  }).detach();
+Async<> accept_until_closed(tcp::acceptor* acceptor, std::deque<asio::io_context>* loops, Certificate* tls,
+                            Commons* commons) {
   for (std::size_t turn = 0;; ++turn) {
-    boost::system::error_code error;
-    tcp::socket socket(loops[turn % loops.size()]);
-    if (acceptor.accept(socket, error)) {  // Usually for want of descriptors.
+    tcp::socket socket(loops->at(turn % loops->size()));
+    const auto [error] = co_await acceptor->async_accept(socket, asio::as_tuple(asio::use_awaitable));
+    if (!acceptor->is_open()) co_return;
+    if (error) {  // Usually for want of descriptors.
       spdlog::warn("cannot accept a connection: {}", error.message());
       std::this_thread::sleep_for(100ms);
-    } else if (Turns::Turn place = find_place(commons)) {
-      start_http(std::move(socket), tls ? tls->context() : nullptr, commons, std::move(place));
+    } else if (Turns::Turn place = find_place(*commons)) {
+      start_http(std::move(socket), tls != nullptr ? tls->context() : nullptr, *commons, std::move(place));
     } else {
       meters().count_error(Code::overloaded);
     }
@@ -86,7 +87,7 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   if (!options.provider_file.empty()) sign_on = MT_TRY(SignOn::load(options.provider_file, options.cluster));
   std::optional<Certificate> tls;
   if (!options.cert_file.empty()) MT_TRY(tls.emplace(options.cert_file, options.key_file).load());
-  const auto listener = wire::listen_on(options.listen, tls.has_value());
+  auto listener = wire::listen_on(options.listen, tls.has_value());
   if (!listener) {
     const bool hint = !tls && listener.error().code == Code::invalid;
     return fail(listener.error().code, "{}{}", listener.error().message,
@@ -100,9 +101,23 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   images->limit_spare(spare_bytes);
   Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes)), std::move(origins),
                   options.neuroglancer, sign_on.get()};
+  asio::signal_set stops(io, SIGINT, SIGTERM);
+  stops.async_wait([&](boost::system::error_code /*error*/, int /*signal*/) { acceptor.close(); });
   const std::string host = options.listen.substr(0, options.listen.rfind(':'));
   listening(fmt::format("{}://{}:{}/", tls ? "https" : "http", host, wire::local_port(*listener)));
-  accept_forever(acceptor, tls, commons);
+  *listener = Fd();  // So that closing the acceptor frees the port.
+  std::deque<asio::io_context> loops;
+  start_network_threads(loops);
+  std::thread([&commons] {
+    for (;; std::this_thread::sleep_for(tidy_heap())) commons.visitors.trim();
+  }).detach();
+  asio::co_spawn(io, accept_until_closed(&acceptor, &loops, tls ? &*tls : nullptr, &commons),
+                 [](const std::exception_ptr& error) {
+                   if (error) std::rethrow_exception(error);
+                 });
+  io.run();
+  close_websockets(kClosePatience);
+  std::_Exit(0);
 }
 
 }  // namespace microtome::gateway

@@ -24,8 +24,8 @@ struct GatewayOptions {
   std::string provider_file{};                 // Describes an OpenID provider. Without one nobody signs on.
 };
 
-// Serves until the process ends, and returns only if it cannot start. A gateway holds nothing worth
-// saving, so ending the process is the way to stop it. `listening` is given its URL.
+// Returns only if it cannot start. At SIGINT or SIGTERM it closes its WebSockets and ends the process, since
+// a gateway holds nothing worth saving. `listening` is given its URL.
 Result<> serve(const GatewayOptions& options, const std::function<void(const std::string&)>& listening);
 
 }  // namespace microtome::gateway

@@ -8,6 +8,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
 
+#include <thread>
+
 #include "gateway/api.h"
 #include "gateway/focus.h"
 #include "gateway/outbox.h"
@@ -28,13 +30,31 @@ constexpr std::size_t kLeastPartBytes = 64 * kKiB;
 constexpr std::size_t kTilePartBytes = 256 * kKiB;
 // What the kernel has taken cannot be cancelled, or overtaken by another pane.
 constexpr int kKernelUnsentBytes = 128 * kKiB;
+// A pong or a Close frame can only go between two frames. With its header, a frame fills Asio's writes.
+constexpr std::size_t kFrameBytes = (256 * kKiB) - 10;
+
+// What `close_websockets` needs of the process's sessions.
+struct Sessions {
+  std::stop_source leaving;
+  std::atomic<std::size_t> count = 0;
+};
+
+Sessions& sessions() {
+  static Sessions all;
+  return all;
+}
 
 // One viewer. Everything runs on the socket's thread. Its pending operations keep it alive.
 template <class Stream>
 class Session : public std::enable_shared_from_this<Session<Stream>> {
  public:
   Session(Stream stream, Commons& commons, Guest guest)
-      : socket_(std::move(stream)), commons_(commons), guest_(std::move(guest)) {}
+      : socket_(std::move(stream)), commons_(commons), guest_(std::move(guest)) {
+    ++sessions().count;
+  }
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() { --sessions().count; }
 
   void start(const HttpRequest& upgrade) {
     allows_failover_ = allows_failover(upgrade);
@@ -49,8 +69,9 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
           response.set(beast::http::field::server, "microtome");
         }));
     socket_.read_message_max(kMaxMessageBytes);
-    socket_.auto_fragment(false);
-    socket_.async_accept(upgrade, then(&Session::read));
+    socket_.auto_fragment(true);
+    socket_.write_buffer_bytes(kFrameBytes);  // A server copies nothing, so Beast allocates no such buffer.
+    socket_.async_accept(upgrade, then(&Session::on_accepted));
     deadline_.expires_after(kHandshakeTimeout);
     deadline_.async_wait([self = this->shared_from_this()](beast::error_code cancelled) {
       if (!cancelled) self->hang_up({Code::unavailable, "no hello arrived in time"});
@@ -70,6 +91,20 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
                    [self = this->shared_from_this()](const std::exception_ptr& error) {
                      if (error) self->drop();
                    });
+  }
+
+  // A function that any thread may call, to take `step` if the session still exists.
+  std::function<void()> from_afar(void (Session::*step)()) {
+    return [weak = this->weak_from_this(), executor = executor_, step] {
+      asio::post(executor, [weak, step] {
+        if (const auto self = weak.lock()) (self.get()->*step)();
+      });
+    };
+  }
+
+  void on_accepted() {
+    on_leaving_.emplace(sessions().leaving.get_token(), from_afar(&Session::go_away));
+    read();
   }
 
   void read() { socket_.async_read(incoming_, then(&Session::on_message)); }
@@ -133,7 +168,8 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     };
   }
 
-  // A ping cannot overtake a message, so a reader who is taking one counts as alive. The kernel knows that.
+  // A ping waits behind what has been sent, so a reader who takes a message counts as alive. The kernel
+  // knows.
   void keep_alive() {
     const Time now = Clock::now();
     tcp_info link{};
@@ -311,7 +347,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       scrubber_.cut(wanted);
       const std::size_t bytes =
           wanted.tiles ? SIZE_MAX : mapped_bytes(parcel->slice.pixels.size()) + head->capacity();
-      if (parcel->lease) parcel->lease->await_reader(bytes, Clock::now(), evictor());
+      if (parcel->lease) parcel->lease->await_reader(bytes, Clock::now(), from_afar(&Session::drop));
       outbox_.add_slice(std::move(wanted), *std::move(parcel), *std::move(head),
                         part_bytes_.value_or(SIZE_MAX));
     } else if (const std::optional<Urgency> again = cutting_.at(wanted.pane).again) {
@@ -323,14 +359,6 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       dropped_[wanted.pane] ? pass_over(wanted) : answer_error(wanted, head.error());
     }
     advance(/*behind_slice=*/true);
-  }
-
-  std::function<void()> evictor() {
-    return [weak = this->weak_from_this(), executor = executor_] {
-      asio::post(executor, [weak] {
-        if (const auto self = weak.lock()) self->drop();
-      });
-    };
   }
 
   void answer_error(const Wanted& wanted, const Error& error) {
@@ -352,7 +380,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
 
   // The payload goes from the lane's own buffer to the socket.
   void write() {
-    if (writing_ || !(writing_ = outbox_.next())) return;
+    if (writing_ || said_goodbye_ || !(writing_ = outbox_.next())) return;
     if constexpr (std::is_same_v<Stream, TlsStream>)
       socket_.next_layer().expect(writing_->head.size() + writing_->payload.size());
     socket_.binary(writing_->parcel != nullptr);
@@ -365,8 +393,19 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     if (writing_->ends) scrubber_.sent(*writing_->ends);
     writing_.reset();
     advance();
-    if (closing_ && !writing_)
-      socket_.async_close(beast::websocket::close_code::policy_error, then(&Session::drop));
+    if (closing_ && !writing_) say_goodbye(beast::websocket::close_code::policy_error);
+  }
+
+  // The Close frame follows the frame that is being written, even within a message.
+  void say_goodbye(beast::websocket::close_code code) {
+    if (std::exchange(said_goodbye_, true)) return;
+    if constexpr (std::is_same_v<Stream, TlsStream>) socket_.next_layer().expect(0);
+    socket_.async_close(code, then(&Session::drop));
+  }
+
+  void go_away() {
+    stop_work();
+    say_goodbye(beast::websocket::close_code::going_away);
   }
 
   void stop_work() {
@@ -422,6 +461,8 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   Time pinged_at_;
   bool allows_failover_ = false;
   bool closing_ = false;
+  bool said_goodbye_ = false;
+  std::optional<std::stop_callback<std::function<void()>>> on_leaving_;
 };
 
 }  // namespace
@@ -429,6 +470,12 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
 template <class Stream>
 void start_websocket(Stream stream, const HttpRequest& upgrade, Commons& commons, Guest guest) {
   std::make_shared<Session<Stream>>(std::move(stream), commons, std::move(guest))->start(upgrade);
+}
+
+void close_websockets(Duration patience) {
+  sessions().leaving.request_stop();
+  for (const Time end = Clock::now() + patience; sessions().count > 0 && Clock::now() < end;)
+    std::this_thread::sleep_for(5ms);
 }
 
 template void start_websocket(PlainStream, const HttpRequest&, Commons&, Guest);

@@ -18,4 +18,7 @@ inline bool allows_failover(const HttpRequest& request) { return request.count("
 template <class Stream>
 void start_websocket(Stream stream, const HttpRequest& upgrade, Commons& commons, Guest guest);
 
+// Sends every WebSocket of the process a Close frame, and waits that long at most for their readers' own.
+void close_websockets(Duration patience);
+
 }  // namespace microtome::gateway

@@ -190,25 +190,38 @@ def greeted(gateway):
     return link
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a slice is one frame")
+def begin_large_slice(link):
+    """Reads its first frame, and leaves the other 10 MB."""
+    link.send(type="credit", slices=1)
+    link.send(type="slice", scan="a", **{**PLANE, "viewport": [2560, 2048]})
+    assert payload_of(link, 2)[1] < 1 << 20
+
+
+def payload_of(link, opcode):
+    """Of the next such frame, and the bytes that were read up to its end."""
+    total = 0
+    while frame := next_frame(link):
+        payload = b""
+        while len(payload) < frame[1]:
+            payload += (more := link.recv(frame[1] - len(payload)))
+            assert more
+        total += frame[1]
+        if frame[0] == opcode:
+            return payload, total
+    pytest.fail(f"the connection ended with no frame of opcode {opcode}")
+
+
 def test_a_pong_need_not_wait_for_a_whole_slice(gateway):
-    """A control frame can only go between two frames."""
     with greeted(gateway) as link:
-        link.send(type="credit", slices=1)
-        link.send(type="slice", scan="a", **{**PLANE, "viewport": [2560, 2048]})
-        while (frame := next_frame(link))[0] == 1:
-            link.recv(frame[1], socket.MSG_WAITALL)
-        assert frame[0] == 2
-        if frame[1] > 1 << 20:
-            pytest.fail(f"a pong would wait behind {frame[1]} bytes")
+        begin_large_slice(link)
+        link.sendall(b"\x89\x82\0\0\0\0hi")
+        payload, before = payload_of(link, 10)
+        assert payload == b"hi"
+        assert before < 5 << 20
+        payload_of(link, 0)  # The slice goes on.
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it only closes its sockets")
 def test_a_gateway_that_stops_sends_a_close_frame(cluster, gateway):
     with another_gateway(cluster, gateway.token) as other, greeted(other) as link:
         os.kill(other.pid, signal.SIGTERM)
-        while frame := next_frame(link):
-            if frame[0] == 8:
-                return
-            link.recv(frame[1], socket.MSG_WAITALL)
-        pytest.fail("the connection ended with no Close frame")
+        assert payload_of(link, 8)[0] == (1001).to_bytes(2)
