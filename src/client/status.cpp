@@ -119,6 +119,8 @@ Result<Status> ask_status(catalog::Directory& directory, wire::Rpc& rpc, Runtime
     if (answered || !is_silent(node)) running.push_back({node.at("id"), node.at("address")});
     split |= answered && is_silent(node);
   }
+  // The controller counts a node that it cannot call as down, though the reporter shows it running.
+  split |= !report.value("unaudited", Json()).empty();
   const bool corrected =
       split && has_catalog(report) && drop_readable_scans(report, running, directory, rpc, runtime);
   if (!status.reporter && !corrected) return status;

@@ -68,7 +68,7 @@ Result<> Uploader::flush(const std::shared_ptr<Link>& link, const std::stop_toke
   auto credit = link->window.take(1, stop);
   auto room = credit ? shared_->in_flight.take(link->batch.capacity(), stop) : nullptr;
   if (!room) return flow::cancelled();
-  const ops::PutBatch put(writer_, crc32(link->batch.view()));
+  const ops::PutBatch put(writer_, crc32(link->batch.view()), false);
   post(link, put, std::move(link->batch),
        std::make_shared<Turn>(std::shared_ptr<flow::Window>(shared_, &shared_->in_flight), std::move(credit),
                               std::move(room)));
@@ -114,14 +114,32 @@ void Uploader::set_roster(const catalog::Roster& roster) {
   }
 }
 
+// Whether the nodes that have a call to answer could be dropped, with no extent lost and enough nodes left.
+// If none has answered, they share a cause, such as a catalog without a quorum, and other nodes are no
+// better.
+bool Uploader::can_spare_the_awaited() {
+  std::size_t awaited = 0;
+  std::size_t answered = 0;
+  std::size_t unused = 0;
+  for (const auto& [node, link] : links_) {
+    if (link->failed) continue;
+    ++(link->calls > 0 ? awaited : link->used ? answered : unused);
+  }
+  const std::size_t copies = granted_.copies();
+  if (awaited > answered || answered + unused < copies) return false;
+  const std::scoped_lock lock(sent_mutex_);
+  return sent_.empty() || (awaited < copies && !shared_->troubled);
+}
+
 // An empty batch, outside the locks and the credit, which one slow node may be holding.
 void Uploader::keep_alive() {
   const std::uint32_t phase = shared_->phase;
+  const ops::PutBatch sign(writer_, crc32({}), can_spare_the_awaited());
   for (const auto& [node, link] : links_) {
     if (!link->used || link->pinged.exchange(true)) continue;
     link->sender->call_async(
-        link->peer(), ops::PutBatch::kMethod, wire::message_of(ops::PutBatch(writer_, crc32({}))),
-        kCallTimeout, [link, shared = shared_, phase](const Result<wire::Message>& reply) {
+        link->peer(), ops::PutBatch::kMethod, wire::message_of(sign), kCallTimeout,
+        [link, shared = shared_, phase](const Result<wire::Message>& reply) {
           const bool away = !reply && reply.error().code == Code::unavailable;
           const bool restarted = !reply && reply.error().code == Code::not_found;
           if ((away || restarted) && phase % 2 == 1 && shared->phase == phase && link->writing)

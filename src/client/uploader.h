@@ -75,6 +75,8 @@ class Uploader {
   Result<> route(const std::shared_ptr<Link>& link, ExtentId extent, ByteView blob,
                  const std::stop_token& stop);
 
+  bool can_spare_the_awaited();
+
   // These need `layout_mutex_` held alone.
   Result<> mend(const std::stop_token& stop);
   Result<> take_back(const std::stop_token& stop);

@@ -59,6 +59,7 @@ struct Uploader::Link {
   std::atomic<bool> pinged = false;   // A keep-alive is in flight.
   std::atomic<bool> answers = false;  // It has answered a keep-alive since it last failed.
   std::atomic<bool> has_sealed = false;
+  std::atomic<int> calls = 0;    // In flight, besides keep-alives.
   std::atomic<int> returns = 0;  // Since its last checkpoint.
 };
 
@@ -83,6 +84,7 @@ struct Uploader::Shared {
 template <wire::Request R>
 void Uploader::post(const std::shared_ptr<Link>& link, const R& request, Bytes data,
                     std::shared_ptr<void> credit) const {
+  ++link->calls;
   link->sender->call_async(
       link->peer(), R::kMethod, wire::message_of(request, std::move(data)), kCallTimeout,
       [link, shared = shared_, credit = std::move(credit)](Result<wire::Message> reply) mutable {
@@ -91,6 +93,7 @@ void Uploader::post(const std::shared_ptr<Link>& link, const R& request, Bytes d
         } else {
           shared->drop(*link, std::move(reply).error());
         }
+        --link->calls;
         credit.reset();
       });
 }

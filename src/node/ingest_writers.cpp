@@ -11,7 +11,8 @@ namespace {
 constexpr std::size_t kMostWriters = 64;
 constexpr std::size_t kMostQueued = 4096;  // Any more wait too, but get no place yet.
 constexpr Duration kIdleAfter = 30s;
-constexpr Duration kPlaceKept = 3s;  // For a queued client that has stopped asking.
+constexpr Duration kPlaceKept = 3s;       // For a queued client that has stopped asking.
+constexpr int kMostDispensableSigns = 6;  // They come a second apart, so this outlasts an election.
 // The catalog is asked about an idle writer after a tenth of its silence, within these bounds.
 constexpr Duration kShortestCheckPeriod = 3s;
 constexpr Duration kLongestCheckPeriod = 30s;
@@ -44,11 +45,33 @@ IngestWriters::IngestWriters(store::Store& store, catalog::Directory& directory)
     : store_(store), directory_(directory), reaper_(std::bind_front(&IngestWriters::discard_ended, this)) {}
 
 Result<> IngestWriters::check_pending(const ops::WriterId& id) {
+  std::unique_lock lock(mutex_);
+  const auto check = checks_.insert(checks_.end(), {id});
+  const std::stop_token give_up = check->give_up.get_token();
+  lock.unlock();
+  Result<> pending = await_catalog(id, give_up);
+  lock.lock();
+  checks_.erase(check);
+  return pending;
+}
+
+void IngestWriters::note_sign_of_life(const ops::WriterId& id, bool dispensable) {
+  const std::scoped_lock lock(mutex_);
+  for (Check& check : checks_) {
+    if (check.id != id) continue;
+    check.dispensable_signs = dispensable ? check.dispensable_signs + 1 : 0;
+    if (check.dispensable_signs == kMostDispensableSigns) check.give_up.request_stop();
+  }
+}
+
+Result<> IngestWriters::await_catalog(const ops::WriterId& id, const std::stop_token& give_up) {
   const Time deadline = Clock::now() + catalog::kIngestPatience;
   for (;; std::this_thread::sleep_for(100ms)) {
-    Result<> pending = directory_.renew_ingest({id.name, id.nonce});
-    if (!pending && pending.error().code == Code::superseded)
-      return fail(Code::unavailable, "the node is stopping");
+    Result<> pending = directory_.within({give_up})->renew_ingest({id.name, id.nonce});
+    if (!pending && pending.error().code == Code::superseded) {
+      return fail(Code::unavailable, "the node {}",
+                  give_up.stop_requested() ? "cannot reach the catalog" : "is stopping");
+    }
     const bool passing =
         !pending && (pending.error().code == Code::unavailable || pending.error().code == Code::overloaded);
     if (!passing || Clock::now() > deadline) return pending;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -29,6 +30,9 @@ class IngestWriters {
   Result<> put(const ops::WriterId& id, ByteView batch);
   Result<> seal(const ops::SealWriter& request);
   void discard(const ops::WriterId& id);
+  // `open` and `seal` wait a minute for the catalog. They fail as `unavailable` sooner if several signs in a
+  // row say that the client could go on without this node.
+  void note_sign_of_life(const ops::WriterId& id, bool dispensable);
 
  private:
   struct Entry;
@@ -36,9 +40,16 @@ class IngestWriters {
     ops::WriterId id;
     Time asked;
   };
+  // A question to the catalog that has no answer yet.
+  struct Check {
+    ops::WriterId id;
+    int dispensable_signs = 0;
+    std::stop_source give_up{};
+  };
   using Entries = std::vector<std::shared_ptr<Entry>>;
 
   Result<> check_pending(const ops::WriterId& id);
+  Result<> await_catalog(const ops::WriterId& id, const std::stop_token& give_up);
   Result<std::shared_ptr<Entry>> make_entry(const ops::WriterId& id, std::size_t nodes);
   bool admit(const ops::WriterId& id, Entries& evicted);
   Result<std::shared_ptr<Entry>> find(const ops::WriterId& id);
@@ -50,6 +61,7 @@ class IngestWriters {
   std::mutex mutex_;
   std::map<ops::WriterId, std::shared_ptr<Entry>> entries_;
   std::deque<Waiter> queue_;
+  std::list<Check> checks_;
   std::jthread reaper_;
 };
 

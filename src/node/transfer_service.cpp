@@ -49,6 +49,7 @@ class Service final : public TransferService {
   Result<> put(const ops::PutBatch& request, ByteView batch) {
     if (request.crc32 != crc32(batch))
       return fail(Code::damaged, "a batch of extents was damaged on its way");
+    if (batch.empty()) writers_.note_sign_of_life(request.writer, request.dispensable);
     std::this_thread::sleep_for(courtesy_.before_ingest(batch.size(), Clock::now()));
     MT_TRY(writers_.put(request.writer, batch));
     ingested_bytes_ += std::ssize(batch);

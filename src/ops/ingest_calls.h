@@ -32,7 +32,8 @@ struct OpenWriter {
 struct PutBatch {
   WriterId writer;
   std::uint32_t crc32;
-  MT_REQUEST(PutBatch, "ingest.put", wire::Done, writer, crc32)
+  bool dispensable;  // The ingest waits for this node, and could go on without it.
+  MT_REQUEST(PutBatch, "ingest.put", wire::Done, writer, crc32, dispensable)
 };
 
 // Syncs every batch that has been answered, and lets readers see it.

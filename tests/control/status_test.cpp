@@ -1,8 +1,6 @@
 // Stories in which an operator acts on what `status` and `drain` say.
 #include "client/status.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "sim/stage.h"
 
 namespace microtome::sim {
@@ -69,7 +67,7 @@ TEST(Status, MissesNoCopyBehindABadLink) {
   });
 }
 
-TEST(KnownIssues, StatusCallsNoScanUnreadableThatOnlyTheControllerCannotReach) {
+TEST(Status, CallsNoScanUnreadableThatOnlyTheControllerCannotReach) {
   play(6, [](Stage& stage) {
     stage.start_all();
     for (const char* name : {"a", "b", "c"}) stage.ingest(name);
@@ -82,7 +80,7 @@ TEST(KnownIssues, StatusCallsNoScanUnreadableThatOnlyTheControllerCannotReach) {
       const Json report = status_through(stage, (controller + 3) % 6).report;
       unreadable += report.at("damaged_scans").size() + report.at("unreachable_scans").size();
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreadable, 0), "unreadable");
+    EXPECT_EQ(unreadable, 0);
   });
 }
 

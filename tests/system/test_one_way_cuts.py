@@ -14,7 +14,6 @@ import network
 
 
 @pytest.mark.skipif(not can_cut_the_network(), reason="it needs root, ip and nft")
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the node still answers the ingest")
 def test_an_ingest_soon_goes_on_without_a_node_that_can_call_no_other(start_cluster):
     def story():
         network.enter_own()

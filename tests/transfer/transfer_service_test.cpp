@@ -3,9 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <map>
 
 #include "base/checksum.h"
+#include "base/sleep.h"
 #include "catalog/fill.h"
 #include "ops/blob_batch.h"
 #include "ops/ingest_calls.h"
@@ -16,13 +18,20 @@ namespace {
 // A catalog that knows only whether the ingest is pending, and no node's address.
 struct FakeDirectory final : catalog::Directory {
   std::unique_ptr<catalog::Directory> through(wire::Rpc& /*rpc*/) override { return nullptr; }
-  std::unique_ptr<catalog::Directory> within(const CallOptions& /*request*/) override { return nullptr; }
+  std::unique_ptr<catalog::Directory> within(const CallOptions& request) override {
+    auto copy = std::make_unique<FakeDirectory>(*this);
+    copy->stop = request.stop;
+    return copy;
+  }
   void close() override {}
   bool pending = true;
+  bool silent = false;
+  std::stop_token stop;
   catalog::Layout needed;  // By the last request for a roster.
 
   static auto unused() { return fail(Code::internal, "unused"); }
   Result<> renew_ingest(const catalog::PendingIngest&) override {
+    if (silent && !sleep_for(20s, stop)) return fail(Code::superseded, "cancelled");
     return pending ? Result<>() : fail(Code::conflict, "ended");
   }
   Result<catalog::Roster> roster_for(const catalog::Layout& layout) override {
@@ -127,6 +136,23 @@ TEST_F(Transfer, InAWideLayoutBothCopiesGoToDisksOfTheSameNumber) {
   };
   EXPECT_EQ(bytes_by_disk(1, 24), bytes_by_disk(2, 24));
   EXPECT_NE(bytes_by_disk(1, 6), bytes_by_disk(2, 6));
+}
+
+TEST_F(Transfer, ANodeWaitsForASilentCatalogOnlyWhileTheIngestNeedsIt) {
+  for (const char* method : {"ingest.open", "ingest.seal"}) {
+    directory_.silent = false;
+    ASSERT_EQ(call("ingest.open"), "ok");
+    directory_.silent = true;
+    auto waiting = std::async(std::launch::async, [&] { return call(method); });
+    const auto ends_after_sign = [&](bool dispensable) {
+      call("ingest.put", {{{"crc32", crc32({})}, {"dispensable", dispensable}}});
+      return waiting.wait_for(2ms) == std::future_status::ready;
+    };
+    for (int sign = 0; sign < 40; ++sign) EXPECT_FALSE(ends_after_sign(sign % 4 != 0));
+    while (!ends_after_sign(true)) {
+    }
+    EXPECT_EQ(waiting.get(), "unavailable");
+  }
 }
 
 TEST_F(Transfer, NothingIsAddedOnceTheIngestHasEnded) {
