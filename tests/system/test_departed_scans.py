@@ -12,6 +12,7 @@ import protocol
 import pytest
 from conftest import Program, freeze, wait_until
 from test_disk_faults import mount  # noqa: F401 - a fixture
+from test_etcd_trouble import ETCD, script
 from test_python import mt
 
 
@@ -230,6 +231,23 @@ def test_a_purge_erases_a_scans_attributes_from_the_nodes_files(start_cluster):
     cluster.up()
     assert cluster.json("info", "other")["attributes"] == {"donor": "Stays"}
     assert [scan["name"] for scan in cluster.json("ls")["scans"]] == ["other", "reused"]
+
+
+def test_erasure_ends_with_an_etcd_that_shows_no_snapshot_files(start_cluster, tmp_path, monkeypatch):
+    """This etcd keeps only its log in the member's folder."""
+    aside = """
+        for word; do case $word in --data-dir=*) data=${word#*=};; esac; done
+        [ -z "$data" ] || { mkdir -p $data/member/snap; set -- "$@" --data-dir=$data/aside --wal-dir=$data/member/wal; }
+    """
+    monkeypatch.setenv("MICROTOME_ETCD", script(tmp_path / "etcd", f'{aside}exec {ETCD} "$@"'))
+    cluster = start_cluster(nodes=2, disks=1)
+    ingest(cluster, "a", "--tag", "donor=Quillfeather")
+    cluster("rm", "a", "--purge")
+    cluster("settings", "--grace-s", 1)
+    folder = cluster.node_dir(0) / "catalog"
+    first = min(folder.glob("member/wal/*.wal"))
+    wait_until(lambda: (folder / "erased.json").exists() and not first.exists(), timeout=150)
+    assert not list(folder.glob("member/snap/*"))
 
 
 @pytest.mark.parametrize("silent", [False, True])

@@ -19,17 +19,17 @@ constexpr Duration kTick = 500ms;
 constexpr int kLooksPerGrace = 4;
 constexpr int kRestInGraces = 10;  // Between two rounds, so that many purges share one.
 constexpr std::size_t kFillerBytes = 128 * kKiB;
-constexpr int kMostFillers = 8192;  // etcd starts a file each 64 MB, and a snapshot each 1,000 entries.
+constexpr int kMostFillers = 8192;                    // etcd starts a file each 64 MB.
 constexpr std::uintmax_t kLogRoomBytes = 512 * kMiB;  // Five members may share a file system.
 constexpr Duration kAskTime = 5s;
 constexpr std::uint64_t kCopiedPerSecond = 20 * kMiB;
 
-// etcd's logs and snapshots are named NUMBER-INDEX, in hex. A log's index is that of its first entry.
-Result<std::uint64_t> last_index(const Path& folder, std::string_view extension) {
+// etcd's logs are named NUMBER-INDEX, in hex. The index is that of the log's first entry.
+Result<std::uint64_t> start_of_last_log(const Path& folder) {
   std::uint64_t last = 0;
   std::error_code error;
   for (fs::directory_iterator file(folder, error); !error && file != fs::end(file); file.increment(error)) {
-    if (file->path().extension() != extension) continue;
+    if (file->path().extension() != ".wal") continue;
     const std::string name = file->path().stem();
     std::uint64_t index = 0;
     std::from_chars(name.data() + (name.find('-') + 1), name.data() + name.size(), index, 16);
@@ -160,12 +160,13 @@ Result<> Eraser::check_room() {
   return {};
 }
 
-// Within 30 s of a snapshot, etcd deletes the logs that end before it.
+// Within 30 s of a snapshot, etcd deletes the logs that end before it. Later releases of etcd write no file
+// for a snapshot, so only the number of entries shows that one has been taken.
 Result<> Eraser::renew_log(const Path& member) {
   for (int count = 0; count < kMostFillers && !stopping_.stop_requested(); ++count) {
-    const std::uint64_t first = MT_TRY(last_index(member / "wal", ".wal"));
+    const std::uint64_t first = MT_TRY(start_of_last_log(member / "wal"));
     const bool cut = first > seen_.index;
-    if (cut && MT_TRY(last_index(member / "snap", ".snap")) > first)
+    if (cut && MT_TRY(etcd_.status()).applied > first + kEntriesPerSnapshot + 1)
       return remove_broken_logs(member / "wal");
     MT_TRY(etcd_.fill_log(cut ? 0 : kFillerBytes));
   }

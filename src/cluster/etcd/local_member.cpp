@@ -178,7 +178,8 @@ std::vector<std::string> LocalMember::etcd_arguments(const Seat& seat, bool expe
       fmt::format("--initial-cluster-state={}", seat.member_id == 0 ? "new" : "existing"),
       "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote=true",
       "--strict-reconfig-check=false",  // It delays each change by 5 s. The reconciler makes the same check.
-      "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=1000",
+      "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
+      fmt::format("--snapshot-count={}", kEntriesPerSnapshot),
       "--max-wals=1",                      // See Eraser. Those that the last snapshot needs always stay.
       "--quota-backend-bytes=8589934592",  // Past its quota etcd takes no writes until space is freed.
       "--logger=zap", "--log-outputs=stderr", "--log-level=warn",

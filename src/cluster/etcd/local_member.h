@@ -12,6 +12,8 @@
 
 namespace microtome::cluster {
 
+inline constexpr std::uint64_t kEntriesPerSnapshot = 1000;  // Of etcd's log.
+
 // MICROTOME_ETCD, or else ../libexec/etcd from this program's folder.
 Result<Path> find_etcd();
 // Fails as `invalid` if it is too old. One that does not run at all passes, since a node can serve without
