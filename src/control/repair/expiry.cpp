@@ -141,11 +141,19 @@ std::optional<Grounds> Grounds::if_overdue(const Planner& planner, const Control
 std::optional<Grounds> Grounds::if_room_lacks(const Context& context, ReplicaAudit& audit,
                                               const ControllerJob& job, Needs& needs) {
   const auto rooms = ask_room(context, audit, job, needs);
-  audit.with([&](const Mirror& mirror) {
+  const auto view = context.view.get();
+  audit.with([&](Mirror& mirror) {
+    // A disk may have gone out of use since the need arose. What the node's tenth was then says nothing now.
+    const auto wants_its_tenth = [&](NodeId node, std::uint64_t bytes) {
+      if (!rooms.at(node).hidden_room) return true;
+      return mirror.node(node).vitals.hidden_room &&
+             (bytes > 0 || Planner(mirror, *view, context.runtime.now()).cramped().contains(node));
+    };
     std::erase_if(needs, [&](const auto& need) {
       const auto& [node, bytes] = need;
-      return !rooms.contains(node) || rooms.at(node).read_only ||
-             rooms.at(node).room_bytes >= mirror.node(node).vitals.wanted_room(bytes);
+      if (!rooms.contains(node) || rooms.at(node).read_only) return true;
+      return rooms.at(node).room_bytes >=
+             (wants_its_tenth(node, bytes) ? mirror.node(node).vitals.wanted_room(bytes) : bytes);
     });
   });
   const bool is_draft = job.kind == ControllerJob::Kind::abandon;
@@ -153,7 +161,7 @@ std::optional<Grounds> Grounds::if_room_lacks(const Context& context, ReplicaAud
     return std::ranges::find_if(needs, [&](const auto& need) {
       const auto& [node, bytes] = need;
       const Room& room = rooms.at(node);
-      return room.held_extents > 0 &&
+      return room.freeable_extents() > 0 &&
              (!is_draft || nearly_full(mirror.node(node).vitals, room.room_bytes, bytes));
     });
   });
@@ -206,7 +214,7 @@ Needs Jobs::freeable(Needs needs) {
   for (const ControllerJob& job : expendable(needs)) {
     if (needs.empty() || stopping_ || context_.runtime.now() >= deadline) break;
     for (const auto& [node, room] : ask_room(context_, audit_, job, needs)) {
-      if (room.held_bytes > 0) found[node] += room.held_bytes;
+      if (room.freeable_bytes() > 0) found[node] += room.freeable_bytes();
     }
     std::erase_if(needs, [&](const auto& need) {
       return found.contains(need.first) && found.at(need.first) >= need.second;

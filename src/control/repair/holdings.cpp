@@ -49,9 +49,7 @@ std::map<NodeId, Holding> locate(const Context& context, LocateRequest request,
                                  const std::map<NodeId, Duration>& waits) {
   const auto view = context.view.get();
   auto calls = context.calls();
-  Json first = request;
-  if (request.read) first[wire::kNeedsRevision] = 4;
-  for (const auto& [node, wait] : waits) calls.start(view->peer(node), "holdings.locate", first, wait);
+  for (const auto& [node, wait] : waits) calls.start(view->peer(node), "holdings.locate", request, wait);
   std::map<NodeId, Holding> found;
   while (const auto answer = calls.next()) {
     const NodeId node = answer->peer.id;
@@ -99,10 +97,12 @@ Holdings::Holdings(wire::Router& router, const Context& context, store::Store& s
       const store::Held held = store_.held(in.id, range);
       room.held_bytes += held.bytes;
       room.held_extents += held.extents.size() + held.at_risk.size();
+      room.at_risk_extents += held.at_risk.size();
     }
     const Vitals vitals = vitals_of(store_.status());
     room.room_bytes = vitals.room_bytes;
     room.read_only = vitals.read_only;
+    room.hidden_room = vitals.hidden_room;
     return room;
   });
   wire::serve<ClaimVersion>(

@@ -64,9 +64,20 @@ struct Room {
   std::uint64_t room_bytes = 0;  // What the node can take before it is full.
   std::uint64_t held_bytes = 0;  // Of the version that was named.
   std::uint64_t held_extents = 0;
-  bool read_only = false;  // See Vitals. It then has no room, and can free none.
+  bool read_only = false;             // See Vitals. It then has no room, and can free none.
+  bool hidden_room = false;           // See Vitals.
+  std::uint64_t at_risk_extents = 0;  // Among those held. See store::Held.
+
+  // What only a read-only disk has cannot be freed. Such extents are at risk.
+  [[nodiscard]] std::uint64_t freeable_extents() const {
+    return held_extents - (hidden_room ? at_risk_extents : 0);
+  }
+  [[nodiscard]] std::uint64_t freeable_bytes() const {
+    return freeable_extents() == held_extents ? held_bytes : held_bytes / held_extents * freeable_extents();
+  }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Room, room_bytes, held_bytes, held_extents, read_only)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Room, room_bytes, held_bytes, held_extents, read_only,
+                                                hidden_room, at_risk_extents)
 
 struct AskRoom {
   VersionId id;
