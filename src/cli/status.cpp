@@ -12,7 +12,7 @@ namespace {
 
 constexpr double kGigabyte = 1e9;
 constexpr std::size_t kMaxListedNodes = 32;  // Past this, only nodes that need attention are listed.
-constexpr Duration kElectionTime = 10s;
+constexpr Duration kSettlingTime = 10s;
 constexpr Duration kHealthTime = 10s;
 
 // A node that is down cannot tell where its files are, but a local cluster's folder can.
@@ -98,13 +98,17 @@ std::string describe(const Json& status) {
 
 Result<> show_status(const Globals& globals, bool check) {
   Admin admin = MT_TRY(Admin::connect(globals));
-  auto catalog = std::async(std::launch::async, [&] { return admin.call("catalog.health"); });
+  const auto ask_health = [&] { return admin.call("catalog.health"); };
+  auto catalog = std::async(std::launch::async, ask_health);
   client::Status seen = MT_TRY(admin.status());
   Json& status = seen.report;
-  // A monitor should not raise an alarm at each election.
-  for (const Time end = Clock::now() + kElectionTime;
-       check && cluster::lacks_controller(status) && Clock::now() < end;) {
+  // A monitor should not raise an alarm at each election, or each new node.
+  const auto unsettled = [&] {
+    return cluster::lacks_controller(status) || cluster::lacks_tolerance(status);
+  };
+  for (const Time end = Clock::now() + kSettlingTime; check && unsettled() && Clock::now() < end;) {
     std::this_thread::sleep_for(250ms);
+    catalog = std::async(std::launch::async, ask_health);
     seen = MT_TRY(admin.status());
   }
   Result<Json> health = catalog.get();
@@ -116,6 +120,9 @@ Result<> show_status(const Globals& globals, bool check) {
   for (cluster::Problem& problem : cluster::find_problems(status, health))
     problems.push_back(std::move(problem.text));
   if (!seen.unreached.empty()) problems.push_back(describe_bad_link(seen));
+  if (check && problems.empty() && cluster::lacks_tolerance(status))
+    problems.emplace_back(
+        "the cluster has grown, and cannot yet do without as many nodes as its size allows");
   if (check && problems.empty()) {
     for (const auto& [node, unreached] : client::find_broken_links(status, admin.rpc()))
       problems.push_back(describe_bad_link({.first = node, .unreached = unreached}));

@@ -55,6 +55,22 @@ TEST(Problems, DataOfNoScanThatCannotBeFreedIsAWarning) {
           "1 versions belong to no scan, and cannot be freed from the read-only disks of these nodes: 2"});
 }
 
+TEST(Problems, SixSoundNodesShouldDoWithoutTwo) {
+  Json status = status_of_0_3_0();
+  for (int id = 3; id < 6; ++id) {
+    EXPECT_FALSE(lacks_tolerance(status));
+    status["nodes"].push_back(Json(status["nodes"][0]));
+    status["nodes"][id]["id"] = id;
+  }
+  EXPECT_TRUE(lacks_tolerance(status));
+  status["nodes"][5]["state"] = "lost";
+  EXPECT_FALSE(lacks_tolerance(status));
+  status["nodes"][5]["state"] = "up";
+  const Json two{{"nodes", 2}, {"racks", Json::array()}};
+  status["quorums"] = {{"stamp_ms", 1}, {"read", two}, {"write", two}};
+  EXPECT_FALSE(lacks_tolerance(status));
+}
+
 TEST(Problems, AWrongClockIsAWarning) {
   Json status = status_of_0_3_0();
   status["nodes"][1]["clock_ahead_s"] = -172'800;

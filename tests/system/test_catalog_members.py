@@ -1,5 +1,6 @@
 """Catalog members that return with empty, old or foreign folders, or never."""
 
+import json
 import os
 import random
 import shutil
@@ -240,3 +241,19 @@ def test_a_pause_of_every_node_costs_no_voter_its_seat(start_cluster):
         time.sleep(seconds)
     assert not any("removing the member" in log(cluster, node) for node in range(3))
     wait_until(lambda: has_three_voters(cluster))
+
+
+def test_six_new_nodes_open_without_two_as_soon_as_the_check_has_passed(deployment):
+    deployment.init(3)
+    for machine in range(6):
+        deployment.join(machine)
+
+    def passes():
+        done = deployment.run("status", "--check", "--json", status=None)
+        return done.returncode == 0 and len(json.loads(done.stdout)["nodes"]) == 6
+
+    wait_until(passes, timeout=120)
+    deployment.kill(*range(6))
+    for machine in range(2, 6):
+        deployment.start(machine)
+    wait_until(lambda: deployment.run("ls", status=None).returncode == 0, timeout=60)

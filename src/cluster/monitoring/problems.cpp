@@ -135,6 +135,21 @@ bool lacks_controller(const Json& status) {
   return status.at("catalog") == "ok" && status.at("controller").is_null();
 }
 
+bool lacks_tolerance(const Json& status) {
+  std::map<NodeId, std::uint32_t> racks;
+  for (const Json& node : status.at("nodes")) {
+    const Json& disks = node.at("disk_status");
+    const auto sound = [](const Json& disk) {
+      return store::DiskStatus{.state = disk.at("state")}.changeable();
+    };
+    if (node.at("state") != "up" || disks.empty() || !std::all_of(disks.begin(), disks.end(), sound))
+      return false;
+    racks[node.at("id")] = node.value("rack", 0U);
+  }
+  const control::Tolerance now = status.value("quorums", control::Quorums()).read;
+  return status.at("catalog") == "ok" && (now | control::tolerance_of(racks)) != now;
+}
+
 std::vector<Problem> find_problems(const Json& status, const Result<Json>& catalog) {
   std::vector<Problem> problems;
   const auto count = [&](Kind kind, const char* key, std::string_view what) {

@@ -41,6 +41,10 @@ std::vector<std::string> find_warnings(const Json& status);
 
 bool lacks_controller(const Json& status);
 
+// Whether all nodes are sound, and yet the cluster could not do without as many as their number and racks
+// promise. That lasts for a while after it has grown.
+bool lacks_tolerance(const Json& status);
+
 // Every reason for `status --check` to fail, the worst first. `catalog` is the reply to "catalog.health".
 std::vector<Problem> find_problems(const Json& status, const Result<Json>& catalog);
 
