@@ -35,7 +35,6 @@ SummaryJob::SummaryJob(const geometry::Crop& crop, const Binning& binning, const
   parameters.append(crop.encode().view());
   order.operation = kName;
   order.parameters = text_of(parameters.view());
-  order.needs = kSince;
 }
 
 }  // namespace microtome::ops

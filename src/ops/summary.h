@@ -14,7 +14,6 @@ namespace microtome::ops {
 class SummaryJob : public FetchJob {
  public:
   static constexpr const char* kName = "summary";
-  static constexpr wire::Revision kSince = 3;
   static Result<Leaf> leaf(ByteView parameters);
 
   SummaryJob(const geometry::Crop& crop, const Binning& binning, const Version& version,
