@@ -11,8 +11,8 @@ in that file's free pages. Nodes keep earlier commit records too.
 | **Have etcd drop the files itself** | Chosen |
 
 etcd starts a new log each 64 MB, takes a snapshot each 1,000 entries, and with `--max-wals=1` deletes the logs before the snapshot
-within 30 s. So a member sends transactions that store nothing until its folder has a newer log and a snapshot within it. It then
-compacts and defragments. Only the files' names are read.
+within 30 s. So a member sends transactions that store nothing until its folder has a newer log with [over 1,000 entries](bugs/erasure-waited-for-snapshot-files.md). It then
+compacts and defragments. Only the logs' names are read.
 
 Each node judges its own files, from one key that every purge rewrites. So nothing is coordinated, and a node that was away, or a new
 member that was sent old entries, catches up by the same rule. The key `outdated/NAME` tells it which of its commit records to replace.

@@ -6,4 +6,6 @@
 
 **Deleted.** The call `scan.renames_logged`, the backup's branches for a name without a history and for three missing calls, four fall-backs of an ingest, and smaller ones in removal, making room, discarding, listings and Python's paging. A `backup` of 0.7.2 takes the missing call for "cannot tell", so it keeps a renamed and purged scan's copy until it is upgraded.
 
-**Kept.** All that reads stored data: old layouts, labels, commit records, imports' attributes, pickles and backups. The deposing of a controller with an old pulse stays, since that pulse is stored. The checks of a node's revision on the path of slices, and the defaults in `status`, are also still there.
+**Kept.** All that reads stored data: old layouts, labels, commit records, imports' attributes, pickles and backups. The deposing of a controller with an old pulse stays, since that pulse is stored. The checks of a node's revision for recalls and loans, and the defaults in `status`, are also still there.
+
+**A bug that this ends.** A node of 0.7.1 drops a scan's former names when it rewrites the scan's record, so a tag that withdraws a consent could miss the deleted versions under those names. Such a node can no longer serve beside this release, so there is nothing left to test but its refusal, in `tests/wire/revision_test.cpp`. Names that it has already dropped stay unknown.

@@ -8,4 +8,4 @@
 
 **Test.** `test_erasure_ends_with_an_etcd_that_shows_no_snapshot_files` runs etcd 3.4 with its snapshots in another folder. We did not run etcd's main branch.
 
-**Cost.** A round writes about 500 more empty entries.
+**Cost.** A round always writes 1,000 empty entries, where it wrote up to that many.

@@ -16,5 +16,5 @@ The record touched 100 of the 119 promises that had been listed, 23 of them with
 Each was seen once, and has not been traced.
 
 - A slice failed as `unavailable`, since both holders lacked an extent, 1 to 2 s after both had been restarted and just before they rejoined. Nothing was lost.
-- With cc06791d, a new cluster of six was killed seconds after `status --check` had passed. It had no quorum when it was restarted without two nodes. Its fifth voter may still have been a learner.
+- With cc06791d, a new cluster of six was killed seconds after `status --check` had passed. It had no quorum when it was restarted without two nodes. Its fifth voter may still have been a learner. [It was traced later](../bugs/check-passed-before-six-could-lose-two.md).
 - With TLS, on a host with a load of 180, two listings took over 12.5 s. That was with a change that was then taken out.
