@@ -14,7 +14,7 @@ A layout of format 5 has a *width*: one for each 8 MiB of voxels. So many nodes 
 | Work the width out from the shape | It needs no field, but the constant would be part of the stored format |
 | **Store it in the layout** | Chosen. Repair, joins and a third copy keep a scan narrow with no rule of their own, since its cubes have only so many keys |
 | One disk on each node, whatever the width | By arithmetic, a cold slice of a 52 MB CT would take about 18 seeks on one hard disk. With as many disks as nodes, such a CT lies nearly as before |
-| One log on each disk for many scans | Not built. Width alone reaches 12 files, and with a log one torn write or a late compaction puts neighbours at risk |
+| One log on each disk for many scans | Not built. By count, width alone reaches 12 files, and with a log one torn write or a late compaction puts neighbours at risk |
 
 No file is shared and no step of a write has changed, so the store's power-cut tests stand as they were. Eight of the 12 files are the commit record, on two disks of four nodes.
 
@@ -45,3 +45,25 @@ We also let a small cluster reuse its survey of the nodes, as a large one does. 
 | Before | 68 | 80, 145, 79 | 10.9 |
 | Cheaper searches, no tidying, no second sending by the controller | 68 | 47, 98, 46 | 19.8 |
 | Also two nodes, kept senders, and keys read ahead | 28 | 39, 62, 39 | 26.3 |
+
+Release 0.7.2 and the finished change then took three turns with 150 series, at a load of about 150. A test suite shared the cores during the last turns. **A node still used all its disks in these runs, so the limit on disks is untimed.**
+
+| | Files | CPU in ms | Series a second |
+|---|---|---|---|
+| 0.7.2 | 68 | 292, 282, 249 | 13.0, 13.3, 11.1 |
+| Now | 28 | 152, 139, 138 | 23.8, 16.0, 16.5 |
+
+**The aim of 100 ms is missed**, and that of 100 series a second on 32 cores has not been tried. The import takes about 40 ms, the nodes 60 and etcd 40.
+
+## What slices pay
+
+`benchmarks/narrow_slices.py` compared narrow and wide scans on modelled hard disks of 180 MB/s and 8 ms, again with all disks of a node in use. These are medians of nine scans by turns, in ms.
+
+| Voxels | Cold first slice: wide, narrow | Later slices: wide, narrow |
+|---|---|---|
+| 256 × 256 × 40 | 10.7, 13.7 | 1.20, 0.96 |
+| 512 × 512 × 10 | 42.9, 53.0 | 1.96, 2.03 |
+| 512 × 512 × 40 | 37.6, 49.6 | 1.92, 1.79 |
+| 512 × 512 × 100 | 41.0, 41.5 | 1.97, 1.79 |
+
+Warm slices are no slower. **On idle hard disks, the first slice of a scan of up to 21 MB takes 3 to 12 ms longer.** Letting the two holders share the first copies might halve that, and was not tried.

@@ -27,6 +27,7 @@ Two nodes of eight disks in tmpfs each held 100,000 planted scans of one extent,
 | `stat` and `open` are handed to a thread 32 at a time, callers ask for notes by prefix, and each commit record is parsed once, on several threads | 9.2 s, and 6.5 for one node alone |
 
 A fifth of that last run was in switching threads, so files that are opened together are now closed together too.
+One node alone then served after 6.4 and 5.3 s, against 35.3 for the earlier build between those runs, at a load of about 150. **The aim of 5 s is just missed.**
 
 A node still reads every note. On hard disks that is a seek each, or 200 s for these. A file that sums them up would spare that, but a purge would have to erase from it too. It was not built.
 
@@ -35,4 +36,6 @@ A node still reads every note. On hard disks that is a seek each, or 200 s for t
 `status` now takes its counts from totals that follow each change, and visits only scans that lack extents, unless a holder is absent. It took 32 to 38 ms beside those scans.
 
 The two nodes used 4.3 and 7.6% of a core at rest, and 8.3 and 9.5% at one ingest a second. Most of the first was the scrub, which read 128 notes a second, since each counted as 32 KiB.
-That is also all the seeks of a hard disk. Each now counts as 128 KiB.
+That is also all the seeks of a hard disk. Each now counts as 128 KiB. The CPU was not measured again.
+
+A new controller loaded these 100,000 scans in 2.7 and 3.4 s. That load is unchanged, so a million would take about 30 s, against an aim of 10.
