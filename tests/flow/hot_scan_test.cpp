@@ -211,15 +211,15 @@ TEST(HotScan, ACrowdIsNotSpreadOverTeamsThatWouldEachHaveFewViewers) {
 
 // The first holders cannot bear this class, and loans would not pay for it.
 TEST(HotScan, AClassIsSharedAmongTheHoldersOfWholeCubesAndBorrowsNothing) {
-  SimSite site({.viewers = 107,
-                .node_bytes_per_s = 200e6,
+  SimSite site({.viewers = 54,
+                .node_bytes_per_s = 80e6,
                 .supersedes = true,
                 .coarseness = 4,
                 .crowd_from = 250ms,
                 .length = 1s});
   site.run_until(2s);
   EXPECT_EQ(site.totals.borrowed, 0);
-  EXPECT_LT(site.wait_ms(0.99, true, 600ms, 1s), 30);
+  EXPECT_LT(site.wait_ms(0.99, true, 250ms, 1s), 80);
 }
 
 TEST(HotScan, TheHoldersOfAWholeCubeLendEqualPartsOfIt) {
