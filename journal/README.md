@@ -9,6 +9,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [A review of the design](design-review.md)
 - [One runtime for the data path](one-runtime.md)
 - [The next data path](the-next-data-path.md)
+- [Stand-ins, and crowds on whole cubes](stand-ins.md)
 - [The unreleased speed work](the-unreleased-speed-work.md)
 - [One event library](one-event-library.md)
 - [One last break of the protocol](protocol-3.md)

@@ -21,6 +21,8 @@ A slice is also 8,000 tokens where it has about 100 cubes.
 
 ## One rule
 
+This part [was built, and lost its trials](stand-ins.md). So nothing has been deleted.
+
 **A cube has an ordered list of places, the same for every client. A client asks the first of them whose weight is good, and the next when the job is overdue.**
 
 The places are the cube's holders, and then its *stand-ins*. Those come from a rendezvous hash of the version and the cube, over the stripe group's nodes outside the cube's cell.
