@@ -30,6 +30,7 @@ A client of 0.7.2 computes holders for itself, and no layout that it can read gi
 |---|---|
 | A field that it skips | It would ask the wrong second holder for five extents in six, and only when a node is slow or dead |
 | Write the format a release later | The gain would wait for that release |
-| Refuse with `not_found`, which makes it drop an open version | Its backup takes that for a removal |
+| Always refuse with `not_found`, which makes it drop an open version | Its backup takes that for a removal |
 
-So it is refused with a message, and never for a name that it could have open: a later version is whole only if the one before is. A name that was removed and is stored again is striped too, since its earlier format is forgotten.
+So it is refused with a message. A later version is whole only if the one before is. A name that was removed and is stored again is striped too, since its earlier format is forgotten.
+This was meant to keep whole cubes from any name that it could have open, but [a rename or an undo brings them there](bugs/old-gateway-served-a-removed-scan.md). So past version 1 the refusal is `not_found` after all.

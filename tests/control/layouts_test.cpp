@@ -1,6 +1,7 @@
 // How stored versions move between layouts: those of earlier releases, and cubes that have been outgrown.
 #include <gtest/gtest-spi.h>
 
+#include "catalog/edits.h"
 #include "catalog/sides.h"
 #include "sim/stage.h"
 #include "striped.h"
@@ -85,6 +86,46 @@ TEST(Layouts, OnlyAClientThatKnowsWholeCubesIsGivenThemAndARepairKeepsEitherKind
       const Result<Json> opened_as_before = stage.directory().call("scan.open", {{"name", name}});
       EXPECT_EQ(opened_as_before.has_value(), name == "old");
     }
+  });
+}
+
+TEST(Layouts, AnEarlierClientIsToldToDropAScanWhoseNameWholeCubesHaveTaken) {
+  play(3, [](Stage& stage) {
+    stage.start_all();
+    ingest_striped(stage, "a");
+    stage.ingest("b");
+    EXPECT_TRUE(stage.directory().remove("a"));
+    EXPECT_TRUE(
+        catalog::edit_scan(stage.directory(), "b", {.kind = catalog::Edit::Kind::rename, .new_name = "a"}));
+    EXPECT_EQ(code_of(stage.directory().call("scan.open", {{"name", "a"}})), Code::not_found);
+
+    auto pending = stage.directory().begin_ingest("a", true).value();
+    pending.format_level = 1;
+    pending.replaces = 0;
+    EXPECT_TRUE(stage.world.upload(pending, small_scan()));
+    EXPECT_EQ(code_of(stage.directory().commit_ingest(pending, small_scan())), Code::invalid);
+  });
+}
+
+TEST(Layouts, AnEarlierClientMakesNoEditWhoseReplyItCannotRead) {
+  play(3, [](Stage& stage) {
+    using Kind = catalog::Edit::Kind;
+    stage.world.first_settings.keep_deleted_s = 3600;
+    stage.start_all();
+    const auto edit_as_before = [&](const std::string& name, Kind kind) {
+      const auto ticket = stage.directory().call(catalog::BeginEdit(name)).value();
+      Json request = catalog::EditScan(name, ticket, {.kind = kind, .new_name = name + "2"}).to_fields();
+      request["ticket"].erase("format_level");
+      return stage.directory().call("scan.edit", request);
+    };
+    ingest_striped(stage, "old");
+    stage.ingest("new");
+    EXPECT_TRUE(edit_as_before("old", Kind::rename));
+    EXPECT_EQ(code_of(edit_as_before("new", Kind::rename)), Code::invalid);
+    EXPECT_TRUE(stage.directory().remove("new"));
+    EXPECT_EQ(code_of(edit_as_before("new", Kind::undelete)), Code::invalid);
+    EXPECT_EQ(code_of(stage.directory().open("new")), Code::not_found);
+    EXPECT_TRUE(edit_as_before("new", Kind::purge));
   });
 }
 

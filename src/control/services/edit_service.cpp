@@ -274,6 +274,10 @@ Result<Json> edit(const Context& context, const wire::Principal& who, const Json
     stamp_change(context, row.value);
     const std::string action =
         MT_TRY(Editor(context, who, meta.value.settings, row.value, change).apply(in.edit));
+    // A client of release 0.7 does not repeat the level. It would take a reply that it cannot read for a
+    // failure.
+    if (commit.record && !fields.at("ticket").contains("format_level"))
+      MT_TRY(check_readable_before(*commit.record, Code::invalid));
     if (action.empty()) return reply_with(context, commit.record);
     append_recent(commit.edits, in.ticket.edit, kMostEdits);
     // First, since a write that times out may still take effect.

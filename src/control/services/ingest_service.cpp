@@ -415,10 +415,12 @@ Result<Json> commit(const Context& direct, const wire::Principal& who, const Jso
       // Nodes may have lost copies since the client confirmed them. It joins the draft anew, and asks again.
       return fail(Code::conflict, "the ingest of {} was silent for too long before its commit; repeat it",
                   dump(name));
-    } else if (current && needs_level_2(current->info.volume) && ingest.format_level < 2) {
-      // An earlier client, which does not repeat the level, cannot have seen what it would replace.
+    } else if (current && ingest.format_level < 2 &&
+               (needs_level_2(current->info.volume) || (current->layout.whole && replaces == 0U))) {
+      // An earlier client, which does not repeat the level, cannot have seen what it would replace. If it was
+      // told that there is nothing, it would take a conflict for a race, and go on trying.
       if (MT_TRY(abandon(context, pending, Change().require(row))))
-        return catalog::needs_client(Code::invalid, current->info);
+        return std::unexpected(check_readable_before(*current, Code::invalid).error());
       continue;
     } else if (replaces && *replaces != (current ? current->info.version : 0)) {
       if (*replaces == 0) return name_taken(name);

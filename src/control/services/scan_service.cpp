@@ -75,12 +75,8 @@ Result<Json> open(const std::shared_ptr<Records>& records, const Context& contex
     return fail(Code::not_found, "the link is to version {} of {}, which is gone", who.linked_version,
                 dump(name));
   // A client of release 0.7 that has an earlier version open drops it only after `not_found`.
-  if (needs_level_2(record.info.volume) && !reads_level_2(in))
-    return catalog::needs_client(record.info.version > 1 ? Code::not_found : Code::invalid, record.info);
-  if (record.layout.whole && !reads_level_2(in))
-    return fail(Code::invalid,
-                "version {} of {} was stored by release 0.8 or later, and needs a client of such a release",
-                record.info.version, dump(name));
+  if (!reads_level_2(in))
+    MT_TRY(check_readable_before(record, record.info.version > 1 ? Code::not_found : Code::invalid));
   // The client asks this node for the roster next.
   const auto view = context.view.get();
   const auto known = [&](const auto& member) { return view->members.contains(member.node); };
@@ -297,6 +293,14 @@ Result<std::string> permitted_name(const wire::Principal& who, const Json& name)
 Result<> audit(const wire::Principal& who, std::string_view action, const std::string& name,
                std::uint64_t version) {
   return wire::audit_or_refuse(who, fmt::format("{} {} version {}", action, dump(name), version));
+}
+
+Result<> check_readable_before(const catalog::ScanRecord& record, Code code) {
+  if (needs_level_2(record.info.volume)) return catalog::needs_client(code, record.info);
+  if (!record.layout.whole) return {};
+  return fail(code,
+              "version {} of {} was stored by release 0.8 or later, and needs a client of such a release",
+              record.info.version, dump(record.info.name));
 }
 
 void serve_scans(wire::Router& router, const Context& context) {

@@ -25,6 +25,9 @@ Result<bool> abandon(const Context& context, const Row<Pending>& pending, Change
 // Fails unless the name is valid and within the caller's prefix.
 Result<std::string> permitted_name(const wire::Principal& who, const Json& name);
 
+// Fails with `code` if a client of release 0.7 cannot read the record.
+Result<> check_readable_before(const catalog::ScanRecord& record, Code code);
+
 inline std::unexpected<Error> changed_meanwhile(const std::string& name) {
   return fail(Code::conflict, "{} was changed meanwhile; look at it, and try again", dump(name));
 }
