@@ -62,17 +62,19 @@ std::int64_t TokenBook::unix_s() const {
 }
 
 Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
-  const Grant grant = MT_TRY(read_token(token, key_));
+  const Grant claimed = MT_TRY(read_token(token, key_));
+  Grant grant = claimed;
+  if (grant.linked_version != 0) grant.groups.clear();  // They are its maker's, and give the link nothing.
   if (grant.plain() && !parse_role(grant.role)) return refused(grant, "has an unknown role");
   if (grant.expired(unix_s())) return refused(grant, "has expired");
   const bool of_node = grant.role == name_of(wire::Role::node);
   if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
   const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
-  if (revoked(grant.id)) return refused(grant, "has been revoked");
+  if (revoked(grant.id) || revoked(grant.begun_by)) return refused(grant, "has been revoked");
   if (doubted && grant.role != name_of(wire::Role::admin)) return wire::token_in_doubt();
   wire::Principal who{grant.name, rights_of(grant), grant.id};
   if (who.rights.scopes.empty()) return refused(grant, "is only in groups that no longer exist");
-  if (grant.linked_version != 0 && !maker_reads(grant))
+  if (grant.linked_version != 0 && !maker_reads(claimed))
     return refused(grant, "was made by a token that no longer reads its scan");
   who.expires_unix_s = grant.expires_unix_s;
   who.linked_version = grant.linked_version;
@@ -92,13 +94,11 @@ wire::Rights TokenBook::rights_of(const Grant& grant) const {
   return rights;
 }
 
-// Only a group can take a right away from a token.
+// Only a group can take a right away from a token. After a restore the book may lack the maker, so a link
+// that rests on a group names it.
 bool TokenBook::maker_reads(const Grant& link) const {
-  std::unique_lock lock(mutex_);
-  const auto listed = grants_.find(link.id);
-  if (listed == grants_.end() || listed->second.groups.empty()) return true;
-  const Grant maker = listed->second;
-  lock.unlock();
+  const Grant maker = find(link.id).value_or(link);
+  if (maker.groups.empty()) return true;
   return wire::Principal{maker.name, rights_of(maker)}.has_role(wire::Role::read, link.prefix);
 }
 

@@ -66,8 +66,9 @@ Result<wire::Role> parse_role(std::string_view name) {
 std::string sign_token(const Grant& grant, const std::string& key) {
   jwt::jwt_object token(jwt::params::algorithm("HS256"), jwt::params::secret(key));
   token.add_claim("jti", grant.id).add_claim("sub", grant.name);
-  if (grant.plain()) {
+  if (grant.plain() || grant.linked_version != 0) {
     token.add_claim("role", grant.role);
+    if (!grant.groups.empty()) token.add_claim("groups", grant.groups);
     if (!grant.prefix.empty()) token.add_claim("prefix", grant.prefix);
   } else {
     // A node of release 0.7.2 refuses a token without a role. Gateways take tokens with equal prefixes to

@@ -50,9 +50,10 @@ struct Origin {
   std::set<std::string> former_pseudonym_keys{};
   std::map<std::string, std::string> revocations{};  // By a token's id, the notice that revokes it.
   std::map<std::string, Json> groups{};              // By name, as the cluster sealed them.
+  std::map<std::string, std::pair<std::int64_t, std::string>> session_ends{};  // By id: its expiry, a notice.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Origin, cluster_id, pseudonym_key, former_imports,
-                                                former_pseudonym_keys, revocations, groups)
+                                                former_pseudonym_keys, revocations, groups, session_ends)
 
 // It holds a lock, which keeps other commands from writing the backup, or from reading one that is written.
 class Folder {

@@ -69,6 +69,10 @@ Result<> update_revocations(const Job& job, Origin& origin) {
   for (const auto& [name, group] :
        MT_TRY(decode<decltype(origin.groups)>(reply->value("groups", Json::object()))))
     origin.groups[name] = group;
+  origin.session_ends.merge(
+      MT_TRY(decode<decltype(origin.session_ends)>(reply->value("session_ends", Json::object()))));
+  const auto now_s = reply->value("unix_s", std::int64_t{0});
+  std::erase_if(origin.session_ends, [&](const auto& end) { return end.second.first < now_s; });
   return {};
 }
 
@@ -125,6 +129,7 @@ Result<> claim_folder(const Job& job, bool adopt) {
   MT_TRY(mark_all_foreign(job.folder));
   origin.revocations.clear();  // Other keys signed those tokens.
   origin.groups.clear();
+  origin.session_ends.clear();
   return job.folder.write(origin);
 }
 
@@ -168,10 +173,11 @@ Result<> restore_origin(const Job& job) {
 }
 
 Result<> restore_revocations(const Job& job) {
-  const auto saved = MT_TRY(job.folder.origin()).revocations;
-  if (saved.empty() || !MT_TRY(is_of_this_cluster(job))) return {};
+  const Origin origin = MT_TRY(job.folder.origin());
   Json notices = Json::array();
-  for (const auto& [id, notice] : saved) notices.push_back(notice);
+  for (const auto& [id, notice] : origin.revocations) notices.push_back(notice);
+  for (const auto& [id, end] : origin.session_ends) notices.push_back(end.second);
+  if (notices.empty() || !MT_TRY(is_of_this_cluster(job))) return {};
   MT_TRY(job.directory.call("token.notify", {{"notices", notices}}));
   return {};
 }

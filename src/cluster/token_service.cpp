@@ -37,9 +37,23 @@ Result<> check_exists(const access::TokenBook& book, const std::string& group) {
   return fail(Code::invalid, "no group has the name {:?}", group);
 }
 
+// One group through which a token reads the scan, or none if its own grants let it.
+std::vector<std::string> group_behind(const access::Grant& token, const std::string& scan,
+                                      const access::TokenBook& book) {
+  const auto reads = [&](const std::vector<std::string>& grants) {
+    return wire::Principal{token.name, wire::Rights(access::parse_scopes(grants))}.has_role(wire::Role::read,
+                                                                                            scan);
+  };
+  if (token.groups.empty() || reads(token.scopes)) return {};
+  for (const access::Group& group : book.groups()) {
+    if (std::ranges::count(token.groups, group.name) > 0 && reads(group.grants)) return {group.name};
+  }
+  return {token.groups.front()};  // It has just lost the right.
+}
+
 // A link is only signed, and not recorded, so it needs no second node. It never outlasts the token that asks.
 Result<Json> make_link(const wire::Principal& who, const Json& fields, const std::string& key,
-                       std::int64_t now_s) {
+                       const access::TokenBook& book) {
   const std::string name = fields.at("name");
   const std::uint64_t version = fields.at("version");
   const std::int64_t life_s = fields.at("life_s");
@@ -50,13 +64,16 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
   if (life_s <= 0 || life_s > kMaxLinkLifeS)
     return fail(Code::invalid, "a link lasts from a second to 30 days");
   const std::int64_t expires =
-      std::min(now_s + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
+      std::min(book.unix_s() + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
+  const access::Grant maker = book.find(who.token_id).value_or(access::Grant());
   const access::Grant link{.id = who.token_id,
                            .name = who.name,
                            .role = std::string(name_of(wire::Role::read)),
                            .prefix = name,
                            .expires_unix_s = expires,
-                           .linked_version = version};
+                           .linked_version = version,
+                           .groups = group_behind(maker, name, book),
+                           .begun_by = maker.begun_by};
   wire::audit_reading(who, fmt::format("made a link to {} version {} for {} s", dump(name), version, life_s));
   return Json{{"name", name},
               {"version", version},
@@ -64,19 +81,25 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
               {"token", access::sign_token(link, key)}};
 }
 
-// For a backup, which any reader may make. So the notices do not say whose the tokens were. Sessions are left
-// out, since they are many and soon expire.
-Json notices_of(const std::vector<access::Grant>& grants, const std::string& key) {
-  Json notices = Json::object();
-  for (const access::Grant& grant : grants) {
-    if (!grant.revoked || grant.is_session()) continue;
-    notices[grant.id] = access::sign_notice({.id = grant.id,
-                                             .name = "(from a backup)",
-                                             .role = grant.role,
-                                             .expires_unix_s = grant.expires_unix_s},
-                                            key);
+// For a backup, which any reader may make. So the notices do not say whose the tokens were. Sessions are
+// many, so theirs come with an expiry, after which the backup drops them.
+Json notices_of(const access::TokenBook& book, const std::string& key) {
+  Json answer{{"notices", Json::object()}, {"session_ends", Json::object()}, {"unix_s", book.unix_s()}};
+  for (const access::Grant& grant : book.grants()) {
+    if (!grant.revoked) continue;
+    const std::string notice = access::sign_notice({.id = grant.id,
+                                                    .name = "(from a backup)",
+                                                    .role = grant.role,
+                                                    .expires_unix_s = grant.expires_unix_s,
+                                                    .begun_by = grant.begun_by},
+                                                   key);
+    if (grant.is_session()) {
+      answer["session_ends"][grant.id] = std::pair(grant.expires_unix_s, notice);
+    } else {
+      answer["notices"][grant.id] = notice;
+    }
   }
-  return notices;
+  return answer;
 }
 
 // A group as a backup keeps it. The seal stops whoever can write that folder from giving out grants.
@@ -125,13 +148,14 @@ void TokenService::install(wire::Router& router) {
   });
   router.on("token.link", Role::read, Lane::control,
             [this](const Principal& who, const Message& request) -> Result<Message> {
-              return Message{MT_TRY(make_link(who, request.fields, config_.token_key, book_.unix_s()))};
+              return Message{MT_TRY(make_link(who, request.fields, config_.token_key, book_))};
             });
   router.on("token.scope", Role::read, Lane::quick,
             [](const Principal& who, const Message&) { return Message{storing_prefixes(who)}; });
   router.on("token.revocations", Role::read, Lane::bulk, [this](const Principal& who, const Message&) {
-    return Message{{{"notices", notices_of(book_.grants(), config_.token_key)},
-                    {"groups", sealed_groups(who, book_.groups(), config_.token_key)}}};
+    Json answer = notices_of(book_, config_.token_key);
+    answer["groups"] = sealed_groups(who, book_.groups(), config_.token_key);
+    return Message{std::move(answer)};
   });
   // A gateway asks this before it shows its own metrics.
   router.on("token.scrape", Role::metrics, Lane::quick,

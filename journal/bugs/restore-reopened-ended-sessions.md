@@ -1,0 +1,14 @@
+# A restore let a barred person read again
+
+**Found by** a model as tester, before 0.8.0 was released. After a loss of every disk and a restore, a person whom `token revoke` had barred before the backup could read again.
+So could the links of a revoked gateway's sessions, and those of a group that had lost its grant.
+
+**Cause.** Backups left out all sessions, since their notices would pile up. And a link had only its maker's id, which a new book does not list until that token is used.
+
+**Fix.** A backup keeps the notices of ended sessions apart, and drops each once it has expired by the cluster's clock. A link names its gateway's token, and one group through which its maker reads the scan. The book falls back on those.
+
+**Test.** `test_ended_sessions_and_their_links_stay_ended`.
+
+**Cost.** Whoever has a link can read the name of that group in it.
+
+**Left.** A link can make further links. If it does so while the book lacks its maker, they name neither the gateway nor the group. They end when it would have expired.
