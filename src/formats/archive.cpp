@@ -22,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "microtome-unzip-";
+constexpr std::string_view kFetched = "fetched-";  // Follows it if the zip file is on a server.
 constexpr std::string_view kContents = "contents";
 constexpr std::size_t kBlockBytes = 256 * kKiB;
 constexpr std::size_t kLargeBlockBytes = 4 * kMiB;
@@ -240,7 +241,7 @@ Result<std::shared_ptr<const Unpacked>> make_room(const Path& zip, const std::ve
                   "unpacks to {:.0f} MB, and {} has {:.0f} MB free: set TMPDIR to a folder with more room",
                   bytes / 1e6, parent.string(), room / 1e6);
   }
-  std::string name = parent / fmt::format("{}XXXXXX", kPrefix);
+  std::string name = parent / fmt::format("{}{}XXXXXX", kPrefix, is_url(zip) ? kFetched : "");
   if (::mkdtemp(name.data()) == nullptr) {
     return refuse(zip, "cannot be unpacked in {}: {}; set TMPDIR", parent.string(),
                   std::generic_category().message(errno));
@@ -296,6 +297,15 @@ std::optional<Path> enclosing_zip(const Path& path) {
   const bool zip = has_extension(file, ".zip") || has_extension(file, ".ozx") ||
                    (!file.has_extension() && first_bytes(file, 4) == "PK\3\4");
   return zip && is_regular_file(file, ignored) ? std::optional(file) : std::nullopt;
+}
+
+std::optional<Path> fetched_folder_of(const Path& file) {
+  const std::string start = fmt::format("{}{}", kPrefix, kFetched);
+  for (Path folder = file; folder.has_relative_path(); folder = folder.parent_path()) {
+    if (folder.filename() == kContents && folder.parent_path().filename().native().starts_with(start))
+      return folder;
+  }
+  return std::nullopt;
 }
 
 Unpacked::Unpacked(Path zip, Path folder, Fd lock)

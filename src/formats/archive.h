@@ -13,6 +13,9 @@ namespace microtome::formats {
 // The zip file that `path` is, or that it leads into, as in study.zip/series/2.
 std::optional<Path> enclosing_zip(const Path& path);
 
+// The folder into which a file was unpacked, if its zip file is on a server.
+std::optional<Path> fetched_folder_of(const Path& file);
+
 // A zip file's contents in a private temporary folder, which is removed on destruction. If the process is
 // killed instead, the user's next `unpack` removes it.
 class Unpacked {

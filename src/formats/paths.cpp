@@ -1,6 +1,8 @@
 #include "formats/paths.h"
 
+#include "formats/archive.h"
 #include "formats/input.h"
+#include "formats/remote/http.h"
 #include "formats/remote/mount.h"
 #include "formats/remote/url.h"
 
@@ -53,6 +55,20 @@ Result<Path> full_path(const Path& path) {
 }
 
 Path parent_of(const Path& path) { return is_url(path) ? shown(path / "..") : path.parent_path(); }
+
+Result<Path> named_by(const Path& header, std::string_view name) {
+  if (!is_url(header)) {
+    Path file = header.parent_path() / name;
+    const std::optional<Path> zip = fetched_folder_of(header);
+    if (zip && !file.lexically_normal().native().starts_with((*zip / "").lexically_normal().native()))
+      return refuse(header, "is in a zip file on a server, so it may not name a file outside that");
+    return file;
+  }
+  if (name.starts_with('/'))
+    return refuse(header, "is on a server, so it may not name {:.200} by an absolute path", name);
+  const bool in_bucket = header.native().starts_with("s3:");
+  return shown(header.parent_path() / (in_bucket ? std::string(name) : remote::escaped(name, "/")));
+}
 
 Result<std::vector<Entry>> entries_of(const Path& folder, bool all) {
   std::vector<Entry> entries;

@@ -22,6 +22,8 @@ Result<Path> real_path(const Path& path);
 Result<Path> full_path(const Path& path);
 // Like parent_path, but a server's top is its own parent, as / is.
 Path parent_of(const Path& path);
+// The file that a name in `header` stands for. A header on a server cannot name a file of this machine.
+Result<Path> named_by(const Path& header, std::string_view name);
 
 struct Entry {
   Path path;

@@ -252,6 +252,34 @@ def test_single_files(site, ranges):
         assert set(site.front.fetches().values()) == {1}
 
 
+def write_header(path, data_file):
+    fields = "NRRD0004\ntype: uint16\ndimension: 3\nsizes: 100 70 96\nendian: little\nencoding: raw\n"
+    path.write_text(f"{fields}data file: {data_file}\n")
+
+
+@pytest.mark.parametrize("scheme", ["s3", "http"])
+def test_a_header_names_its_data_as_on_a_disk(site, scheme):
+    for name, other in ("a%41.raw", "aA.raw"), ("b#2?.raw", "b"):
+        VOLUME.tofile(site.root / "scans" / name)
+        (VOLUME + 1).tofile(site.root / "scans" / other)
+        write_header(site.root / "scans/a.nhdr", name)
+        site.assert_stores(site.url(scheme, "a.nhdr"))
+
+
+@pytest.mark.parametrize("scheme", ["s3", "http"])
+def test_a_header_on_a_server_reads_no_file_of_this_machine(site, scheme):
+    VOLUME.tofile(own := site.root / "own.raw")
+    header = site.root / "scans/a.nhdr"
+    for name, cause in (own, "absolute path"), ("../" * 20 + str(own), "is not on the server"):
+        write_header(header, name)
+        assert cause in site.refusal(site.url(scheme, "a.nhdr"))
+        with zipfile.ZipFile(site.root / "scans/a.zip", "w") as archive:
+            archive.write(header, "a.nhdr")
+        for key in "a.zip", "a.zip/a.nhdr":
+            assert "file outside that" in site.refusal(site.url(scheme, key))
+    assert "file outside that" in site.program()("import", site.url(scheme, "a.zip"), status=2).stdout
+
+
 def test_wrong_urls_are_named(site):
     assert "NoSuchBucket" in site.refusal("s3://other/a.zarr")
     assert "s3://scans/b.zarr: is not on the server" in site.refusal("s3://scans/b.zarr")

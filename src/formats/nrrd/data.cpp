@@ -1,5 +1,6 @@
 // Finds a NRRD's data, which may be attached or in other files, and compressed or written as text.
 #include "formats/nrrd/header.h"
+#include "formats/paths.h"
 #include "formats/text.h"
 
 namespace microtome::formats::nrrd {
@@ -144,7 +145,7 @@ Result<std::vector<std::string>> data_file_names(const Header& header) {
   for (std::int64_t i = *first; step > 0 ? i <= *last : i >= *last; i += step) {
     names.push_back(
         fmt::format("{}{:0{}}{}", words[0].substr(0, percent), i, *width, words[0].substr(letter + 1)));
-    MT_TRY(InputFile::open(header.path.parent_path() / names.back()));
+    MT_TRY(InputFile::open(MT_TRY(named_by(header.path, names.back()))));
   }
   return names;
 }
@@ -213,7 +214,7 @@ Result<> read_data(const Header& header, Sample number, std::uint64_t total_byte
     data->parts.push_back({header.path, header.end});
   } else {
     const std::vector<std::string> names = MT_TRY(data_file_names(header));
-    for (const std::string& name : names) data->parts.push_back({header.path.parent_path() / name});
+    for (const std::string& name : names) data->parts.push_back({MT_TRY(named_by(header.path, name))});
     for (const Part& part : data->parts) watch.add(part.path);
   }
   if (data->parts.empty() || total_bytes % data->parts.size() != 0) {

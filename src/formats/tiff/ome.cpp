@@ -2,6 +2,7 @@
 #include <set>
 
 #include "formats/frames.h"
+#include "formats/paths.h"
 #include "formats/space.h"
 #include "formats/text.h"
 #include "formats/tiff/description.h"
@@ -203,7 +204,7 @@ bool has_uneven_planes(std::string_view pixels, std::int64_t slices, double step
 // A set of files may keep its description in a file of XML, or in one of its TIFFs.
 Result<std::string> read_companion(const Opening* opening, const Path& path, std::string_view pointer) {
   const std::string_view name = attribute(pointer, "MetadataFile");
-  const Path companion = path.parent_path() / name;
+  const Path companion = MT_TRY(named_by(path, name));
   if (name.contains('/') || !InputFile::open(companion))
     return refuse(path, "its OME description is kept in {:.200}, which is not in the same folder", name);
   if (opening != nullptr) opening->watch.add(companion);

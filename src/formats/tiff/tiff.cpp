@@ -71,7 +71,7 @@ Result<std::vector<Page>> find_pages(const Opening& opening, const Contents& con
                     "volume with --time or --channel",
                     z, first_page / pages.time.stride % pages.time.size,
                     first_page / pages.channel.stride % pages.channel.size);
-    const Path path = name.empty() ? contents.path : contents.path.parent_path() / name;
+    const Path path = name.empty() ? contents.path : MT_TRY(named_by(contents.path, name));
     if (!name.empty() && !files.contains(name)) {
       opening.watch.add(path);
       Contents other = MT_TRY(tiff::read_contents(path));
