@@ -158,3 +158,13 @@ def test_the_viewer_shows_each_id_with_its_name_and_colour(owner, gateway, brows
         for corner, text in zip(corners, [f"{IDS[0]} {NAME}", *map(str, IDS[1:4])], strict=True):
             browser.mouse("mouseMoved", "axial", *place(browser, "axial", *corner))
             wait_until(lambda: browser.text(reading) == text, what=text)  # noqa: B023
+
+
+@pytest.mark.xfail(reason="to keep it out would stop its backups", raises=AssertionError, strict=True)
+def test_release_07_cannot_rewrite_a_backup_without_its_names(start_cluster, tmp_path):
+    """That release opens format 1, and drops the fields that it does not know."""
+    cluster = start_cluster(nodes=2, disks=1)
+    with mt.connect(cluster.dir) as client:
+        client.ingest("mask", np.ones((2, 2, 2), "u1"), label_table={1: {"name": "liver"}})
+    cluster("backup", tmp_path)
+    assert json.loads((tmp_path / "microtome-backup.json").read_text())["format"] != 1
