@@ -210,7 +210,8 @@ class IngestGraph {
       if (!routed || (stored && !summarises)) return;
       block.scratch.clear();
       const Box box = grid.box(cell);
-      geometry::encode_extent(shape_.type, block.voxels.view(), block.box, box, block.scratch);
+      geometry::encode_extent(shape_.type, block.voxels.view(), block.box, box, block.scratch,
+                              output_.formats);
       if (summarises)
         add_extent(summary, extent, geometry::last_encoded(shape_.type, box.size, block.extent));
       if (!stored) routed = output_.route(extent, block.scratch.view(), group_.stop());

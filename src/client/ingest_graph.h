@@ -7,6 +7,7 @@
 #include "base/types.h"
 #include "catalog/drafts.h"
 #include "client/ingest_passes.h"
+#include "geometry/extent.h"
 
 namespace microtome::client {
 
@@ -19,6 +20,7 @@ struct PassOutput {
   std::function<void(std::uint32_t layer, catalog::VoxelSummary)> on_layer{};
   // If set, it is told on the caller's thread how many bytes have been summarised, ten times a second.
   std::function<void(std::uint64_t bytes)> on_progress{};
+  geometry::BlobFormats formats = geometry::BlobFormats::any;
 };
 
 // `source` gives the voxels of the level of `read`, and `info` describes the scan. Uses at most 5/8 of

@@ -256,6 +256,8 @@ class Attempt {
         MT_TRY(upload_.source.select_frame(upload_.blank.volume.frame_at(pass.frame)));
       }
       PassOutput output{std::bind_front(&Uploader::send, &uploader_), uploader_.sent()};
+      // Releases before 0.8 can neither hold nor open a version with such a layout.
+      output.formats = sealed.layout.whole ? geometry::BlobFormats::any : geometry::BlobFormats::padded;
       if (!stored) {
         output.on_layer = [this](std::uint32_t layer, catalog::VoxelSummary summary) {
           const std::scoped_lock lock(findings_mutex_);

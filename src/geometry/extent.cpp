@@ -7,19 +7,49 @@
 #include "base/result.h"
 #include "geometry/blob_length.h"
 #include "geometry/bricks.h"
+#include "geometry/turning.h"
 #include "geometry/words.h"
 
 namespace microtome::geometry {
 namespace {
 
-constexpr std::uint8_t kBlobFormat = 1;
+enum class Format : std::uint8_t { padded = 1, turned = 2, plain = 3 };
+
 constexpr std::size_t kSheetVoxels = std::size_t{kExtentSide} * kExtentSide;
 
 struct BlobHeader {
-  std::uint8_t format = kBlobFormat;
+  Format format = Format::padded;
   VoxelType type{};
   std::uint8_t sheets = 0;  // The z planes that are coded. With none, one voxel follows and stands for all.
 };
+
+// Of the other two formats.
+struct SizedHeader {
+  Format format{};
+  VoxelType type{};
+  std::array<std::uint8_t, 3> size{};
+
+  static SizedHeader of(Format format, VoxelType type, const Dims& size) {
+    const auto side = [&](std::size_t axis) { return static_cast<std::uint8_t>(size[axis]); };
+    return {format, type, {side(0), side(1), side(2)}};
+  }
+};
+
+Format format_of(ByteView blob) { return ByteReader(blob).get<Format>(); }
+
+std::unexpected<Error> malformed() { return fail(Code::damaged, "the extent's blob is malformed"); }
+
+// The rows of the thin extent that this thread is coding.
+const Channels& turned_extent(VoxelType type) {
+  thread_local Channels channels;
+  channels.reserve(type, kExtentVoxels);
+  return channels;
+}
+
+Stack dense_stack(VoxelType type, const Dims& size) {
+  const std::size_t row_bytes = size[0] * voxel_bytes(type);
+  return {size, row_bytes, row_bytes * size[1]};
+}
 
 // The extent that this thread is coding, x fastest.
 const Channels& flat_extent(VoxelType type) {
@@ -68,50 +98,96 @@ void pad_sheets(std::uint16_t* words, const Dims& size) {
 }
 
 // Tries each predictor on the middle sheet. Noise favours `above`, and smooth data `both`.
-Predictor choose_predictor(const std::uint16_t* words, std::size_t sheets, bool narrow, Bytes& out) {
+Predictor choose_predictor(const std::uint16_t* words, std::size_t count, bool narrow, Bytes& out) {
   thread_local Scratch<std::uint16_t> sheet;
-  std::copy_n(words + (sheets / 2 * kSheetVoxels), kSheetVoxels, sheet.reserve(kSheetVoxels));
+  const std::size_t tried = std::min(count, kSheetVoxels);
+  std::copy_n(words + (count / kSheetVoxels / 2 * kSheetVoxels), tried, sheet.reserve(kSheetVoxels));
   const std::size_t start = out.size();
   return std::ranges::min({Predictor::above, Predictor::left, Predictor::both}, {}, [&](Predictor predictor) {
-    encode_words(sheet.data(), kSheetVoxels, predictor, narrow, out);
+    encode_words(sheet.data(), tried, predictor, narrow, out);
     const std::size_t size = out.size();
     out.resize(start);
     return size;
   });
 }
 
-void encode_flat(VoxelType type, const Channels& flat, std::uint32_t sheets, Bytes& out) {
-  const std::size_t count = sheets * kSheetVoxels;
+// A constant extent has a header of its own.
+void encode_channels(const auto& header, const Channels& flat, std::size_t count, Bytes& out) {
+  const VoxelType type = header.type;
   bool constant = true;
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
     constant = constant && std::memcmp(flat[channel], flat[channel] + 1, 2 * (count - 1)) == 0;
   }
-  out.put(BlobHeader{.type = type, .sheets = static_cast<std::uint8_t>(constant ? 0 : sheets)});
+  constant ? out.put(BlobHeader{.type = type}) : out.put(header);
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
     if (constant) {
       out.put(flat[channel][0]);
       continue;
     }
-    const Predictor predictor = choose_predictor(flat[channel], sheets, is_narrow(type), out);
+    const Predictor predictor = choose_predictor(flat[channel], count, is_narrow(type), out);
     out.put(predictor);
     encode_words(flat[channel], count, predictor, is_narrow(type), out);
   }
 }
 
-// Decodes each channel `step` words at a time, into room_for(channel), and calls `visit` after each step.
-// It leaves `reader` at the blob's end, or failed.
+void encode_flat(VoxelType type, const Channels& flat, std::uint32_t sheets, Bytes& out) {
+  encode_channels(BlobHeader{.type = type, .sheets = static_cast<std::uint8_t>(sheets)}, flat,
+                  sheets * kSheetVoxels, out);
+}
+
+void encode_turned(VoxelType type, const Channels& flat, const Dims& size, Bytes& out) {
+  const Turning turning(size);
+  const Channels& rows = turned_extent(type);
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel)
+    turning.turn(flat[channel], rows[channel]);
+  encode_channels(SizedHeader::of(Format::turned, type, size), rows, turning.words(), out);
+}
+
+Result<Predictor> read_predictor(ByteReader& reader) {
+  const auto predictor = reader.get<Predictor>();
+  if (predictor < Predictor::left || predictor > Predictor::both) return malformed();
+  return predictor;
+}
+
+// Gives the words that the extent's padded blob would. It leaves `reader` at the blob's end, or failed.
+Result<> read_sized(VoxelType type, ByteReader& reader, const Channels& flat) {
+  const auto header = reader.get<SizedHeader>();
+  const Dims size{header.size[0], header.size[1], header.size[2]};
+  if (header.format != Format::turned && header.format != Format::plain)
+    return fail(Code::damaged, "the extent's blob is in an unknown format");
+  if (header.type != type) return fail(Code::damaged, "the blob is not a {} extent", type_name(type));
+  if (std::ranges::min(size) == 0 || std::ranges::max(size) > kExtentSide) return malformed();
+  if (header.format == Format::plain) {
+    const Stack stack = dense_stack(type, size);
+    const ByteView voxels = reader.take(stack.sheet_bytes * size[2]);
+    if (!reader.ok()) return malformed();
+    split_stack(type, voxels.data(), stack, flat);
+  }
+  const Turning turning(size);
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    if (header.format == Format::turned) {
+      std::uint16_t* const rows = turned_extent(type)[0];
+      const Predictor predictor = MT_TRY(read_predictor(reader));
+      reader.take(decode_words(reader.rest(), 0, turning.words(), predictor, rows));
+      turning.turn_back(rows, flat[channel]);
+    }
+    pad_sheets(flat[channel], size);
+    std::fill(flat[channel] + (size[2] * kSheetVoxels), flat[channel] + kExtentVoxels, 0);
+  }
+  return {};
+}
+
+// Decodes each channel of a padded blob `step` words at a time, into room_for(channel), and calls `visit`
+// after each step. It leaves `reader` at the blob's end, or failed.
 Result<> read_steps(VoxelType type, ByteReader& reader, std::size_t step, const auto& room_for,
                     const auto& visit) {
   const auto header = reader.get<BlobHeader>();
-  if (header.format != kBlobFormat || header.type != type || header.sheets > kExtentSide) {
-    return fail(Code::damaged, "the blob is not a {} extent in format {}", type_name(type), kBlobFormat);
-  }
+  if (header.type != type || header.sheets > kExtentSide)
+    return fail(Code::damaged, "the blob is not a {} extent", type_name(type));
   const std::size_t count = header.sheets * kSheetVoxels;
   for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
     const std::uint16_t rest = count == 0 ? reader.get<std::uint16_t>() : 0;
-    const Predictor predictor = count == 0 ? Predictor::left : reader.get<Predictor>();
-    if (predictor < Predictor::left || predictor > Predictor::both)
-      return fail(Code::damaged, "the extent's blob is malformed");
+    const Predictor predictor = count == 0 ? Predictor::left : MT_TRY(read_predictor(reader));
     WordReader code(reader.rest(), 0, count, predictor);
     std::uint16_t* const words = room_for(channel);
     for (std::size_t done = 0; done < kExtentVoxels; done += step) {
@@ -125,17 +201,21 @@ Result<> read_steps(VoxelType type, ByteReader& reader, std::size_t step, const 
   return {};
 }
 
-Result<> decode_steps(VoxelType type, ByteView blob, std::size_t step, const auto& room_for,
-                      const auto& visit) {
-  ByteReader reader(blob);
-  MT_TRY(read_steps(type, reader, step, room_for, visit));
+Result<> read_flat(VoxelType type, ByteReader& reader, const Channels& flat) {
+  if (format_of(reader.rest()) != Format::padded) return read_sized(type, reader, flat);
+  return read_steps(
+      type, reader, kExtentVoxels, [&](std::size_t channel) { return flat[channel]; }, [](auto) {});
+}
+
+Result<> check_end(const ByteReader& reader) {
   if (!reader.ok() || !reader.done()) return fail(Code::damaged, "the extent's blob has the wrong length");
   return {};
 }
 
 Result<> decode_flat(VoxelType type, ByteView blob, const Channels& flat) {
-  return decode_steps(
-      type, blob, kExtentVoxels, [&](std::size_t channel) { return flat[channel]; }, [](auto) {});
+  ByteReader reader(blob);
+  MT_TRY(read_flat(type, reader, flat));
+  return check_end(reader);
 }
 
 constexpr std::size_t word_at(std::size_t x, std::size_t y, std::size_t z) {
@@ -161,26 +241,38 @@ void sift(VoxelType type, const Channels& flat, const Sieve& sieve, const Stack&
 
 }  // namespace
 
-void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const Box& extent_box,
-                   Bytes& out) {
+void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const Box& extent_box, Bytes& out,
+                   BlobFormats formats) {
   MT_CHECK(voxels.size() >= voxels_box.voxels() * voxel_bytes(type));
   MT_CHECK(extent_box.voxels() > 0 && std::ranges::max(extent_box.size) <= kExtentSide);
   const Channels& flat = flat_extent(type);
   const Overlap shared = overlap(type, extent_box, voxels_box);
   MT_CHECK(shared.stack.size == extent_box.size);
   split_stack(type, voxels.data() + shared.first_byte, shared.stack, flat);
-  for (std::size_t channel = 0; channel < channel_count(type); ++channel)
-    pad_sheets(flat[channel], extent_box.size);
-  encode_flat(type, flat, extent_box.size[2], out);
+  const Dims& size = extent_box.size;
+  const std::size_t start = out.size();
+  // A wider extent loses little to its padding, and is quicker to decode with it.
+  if (formats == BlobFormats::any && std::size_t{size[0]} * size[1] < kSheetVoxels / 2) {
+    encode_turned(type, flat, size, out);
+  } else {
+    for (std::size_t channel = 0; channel < channel_count(type); ++channel) pad_sheets(flat[channel], size);
+    encode_flat(type, flat, size[2], out);
+  }
+  const std::size_t plain_bytes = extent_box.voxels() * voxel_bytes(type);
+  if (formats == BlobFormats::padded || out.size() - start <= sizeof(SizedHeader) + plain_bytes) return;
+  out.resize(start);
+  out.put(SizedHeader::of(Format::plain, type, size));
+  join_stack(type, flat, 0, dense_stack(type, size), out.spare(plain_bytes));
+  out.resize(out.size() + plain_bytes);
 }
 
 ByteView last_encoded(VoxelType type, const Dims& size, Bytes& room) {
   const Channels& flat = flat_extent(type);
-  const std::size_t row_bytes = size[0] * voxel_bytes(type);
   if (voxel_bytes(type) == 2 && size[0] == kExtentSide && size[1] == kExtentSide)
     return std::as_bytes(std::span(flat[0], kSheetVoxels * size[2]));
-  room.resize(row_bytes * size[1] * size[2]);
-  join_stack(type, flat, 0, {size, row_bytes, row_bytes * size[1]}, room.data());
+  const Stack stack = dense_stack(type, size);
+  room.resize(stack.sheet_bytes * size[2]);
+  join_stack(type, flat, 0, stack, room.data());
   return room.view();
 }
 
@@ -192,11 +284,10 @@ void encode_packed_extent(VoxelType type, const std::byte* extent, std::uint32_t
 
 std::optional<std::size_t> blob_length(ByteView bytes) {
   const auto header = ByteReader(bytes).get<BlobHeader>();
-  if (header.format != kBlobFormat || header.type > VoxelType::uint64) return std::nullopt;
-  const Channels& flat = flat_extent(header.type);
-  const auto room = [&](std::size_t channel) { return flat[channel]; };
+  if (header.format < Format::padded || header.format > Format::plain || header.type > VoxelType::uint64)
+    return std::nullopt;
   ByteReader reader(bytes);
-  if (!read_steps(header.type, reader, kExtentVoxels, room, [](auto) {}) || !reader.ok()) return std::nullopt;
+  if (!read_flat(header.type, reader, flat_extent(header.type)) || !reader.ok()) return std::nullopt;
   return bytes.size() - reader.rest().size();
 }
 
@@ -204,8 +295,19 @@ Result<ByteView> decode_extent(VoxelType type, ByteView blob) {
   thread_local Scratch<std::byte> extent;
   thread_local Scratch<std::uint16_t> words;
   Packer packer(type, extent.reserve(kMaxPackedLines * kLineBytes));
-  const auto room = [](std::size_t) { return words.reserve(Packer::kStepWords); };
-  MT_TRY(decode_steps(type, blob, Packer::kStepWords, room, [&](const auto* step) { packer.add(step); }));
+  if (format_of(blob) == Format::padded) {
+    ByteReader reader(blob);
+    const auto room = [](std::size_t) { return words.reserve(Packer::kStepWords); };
+    MT_TRY(read_steps(type, reader, Packer::kStepWords, room, [&](const auto* step) { packer.add(step); }));
+    MT_TRY(check_end(reader));
+    return packer.extent();
+  }
+  const Channels& flat = flat_extent(type);
+  MT_TRY(decode_flat(type, blob, flat));
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    for (std::size_t done = 0; done < kExtentVoxels; done += Packer::kStepWords)
+      packer.add(flat[channel] + done);
+  }
   return packer.extent();
 }
 

@@ -13,9 +13,13 @@ namespace microtome::geometry {
 // No blob is longer.
 inline constexpr std::size_t kMaxBlobBytes = extent_bytes(VoxelType::uint64) + 16384;
 
+// Readers before release 0.8 know only `padded` blobs. The others are far smaller for a thin extent.
+enum class BlobFormats : std::uint8_t { padded, any };
+
 // Appends the blob of the extent that holds `extent_box`. `voxels` is the dense `voxels_box`, which contains
 // it.
-void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const Box& extent_box, Bytes& out);
+void encode_extent(VoxelType type, ByteView voxels, const Box& voxels_box, const Box& extent_box, Bytes& out,
+                   BlobFormats formats = BlobFormats::any);
 // The dense voxels of the extent that this thread has just encoded, which are still in the CPU's cache. They
 // are valid until it codes another, and may lie in `room`.
 ByteView last_encoded(VoxelType type, const Dims& size, Bytes& room);

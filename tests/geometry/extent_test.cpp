@@ -1,4 +1,5 @@
 #include "base/checksum.h"
+#include "geometry/blob_length.h"
 #include "geometry/support.h"
 #include "reference/phantom.h"
 
@@ -19,9 +20,9 @@ Bytes phantom(const Box& box) {
   return voxels;
 }
 
-Bytes blob_of(VoxelType type, ByteView voxels, const Box& box) {
+Bytes blob_of(VoxelType type, ByteView voxels, const Box& box, BlobFormats formats = BlobFormats::padded) {
   Bytes blob;
-  encode_extent(type, voxels, box, box, blob);
+  encode_extent(type, voxels, box, box, blob, formats);
   return blob;
 }
 
@@ -129,6 +130,67 @@ TEST_P(Blobs, AreRefusedIfCutShortPaddedOrOfAnotherType) {
       EXPECT_FALSE(decode(type, blob.view()));
     }
   }
+}
+
+// Each byte of the phantom's voxels serves as one byte of any type's.
+Bytes smooth(VoxelType type, const Box& box) {
+  const Bytes words = phantom(box);
+  Bytes voxels;
+  for (std::size_t at = 0; at < box.voxels() * voxel_bytes(type); ++at)
+    voxels.put(words.data()[2 * (at / voxel_bytes(type)) + 1]);
+  return voxels;
+}
+
+TEST_P(Blobs, OfAnySizeDecodeAsPaddedOnesDoAndAreNoLongerThanTheirVoxels) {
+  std::mt19937 random(3);
+  std::set<int> formats;
+  for (int turn = 0; turn < 600; ++turn) {
+    const VoxelType type = kTypes.at(turn % kTypes.size());
+    Box box;
+    for (std::uint32_t& side : box.size)
+      side = std::array{1U, 32U, 1 + static_cast<std::uint32_t>(random() % 32)}.at(random() % 3);
+    const Bytes voxels = random() % 3 == 0 ? noise(type, box) : smooth(type, box);
+    Bytes blob = blob_of(type, voxels.view(), box, BlobFormats::any);
+    const Bytes padded = blob_of(type, voxels.view(), box);
+    ASSERT_EQ(padded.data()[0], std::byte{1});
+    formats.insert(static_cast<int>(blob.data()[0]));
+    EXPECT_LE(blob.size(), voxels.size() + 5);
+    std::vector<std::byte> copy(voxels.size());
+    ASSERT_TRUE(copy_extent(type, blob.view(), box, copy, box));
+    ASSERT_TRUE(std::ranges::equal(copy, voxels.view())) << turn;
+    Bytes again;
+    encode_packed_extent(type, decode(type, blob.view()).value().data(), box.size[2], again);
+    ASSERT_TRUE(std::ranges::equal(again.view(), padded.view())) << turn;
+
+    const std::size_t size = blob.size();
+    EXPECT_FALSE(decode(type, blob.view().first(random() % size)));
+    EXPECT_FALSE(decode(type == VoxelType::int16 ? VoxelType::uint16 : VoxelType::int16, blob.view()));
+    blob.put(std::byte{0});
+    EXPECT_FALSE(decode(type, blob.view()));
+    EXPECT_EQ(blob_length(blob.view()), size);
+    blob.data()[random() % std::min<std::size_t>(size, 12)] = static_cast<std::byte>(random() % 40);
+    std::ignore = decode(type, blob.view().first(size));  // For the sanitizers.
+  }
+  EXPECT_EQ(formats, (std::set{1, 2, 3}));
+}
+
+TEST_P(Blobs, OfAPlaneHaveOneSizeOnEveryAxis) {
+  const Box flat{.size = {32, 32, 1}};
+  const Bytes voxels = phantom(flat);
+  const std::size_t size = blob_of(VoxelType::uint16, voxels.view(), flat).size();
+  for (const Dims& dims : {Dims{1, 32, 32}, Dims{32, 1, 32}})
+    EXPECT_EQ(blob_of(VoxelType::uint16, voxels.view(), {{}, dims}, BlobFormats::any).size(), size + 2);
+}
+
+// As for format 1.
+TEST_P(Blobs, AreFormatsTwoAndThreeOnEveryInstructionSet) {
+  std::uint32_t crc = 0;
+  for (const Box box : {Box{.size = {3, 20, 31}}, Box{.size = {32, 2, 32}}, Box{.size = {9, 9, 9}}}) {
+    crc = crc32(blob_of(VoxelType::uint16, phantom(box).view(), box, BlobFormats::any).view(), crc);
+    crc = crc32(blob_of(VoxelType::rgb8, noise(VoxelType::rgb8, box).view(), box, BlobFormats::any).view(),
+                crc);
+  }
+  EXPECT_EQ(crc, 1560392872U);
 }
 
 TEST_P(Blobs, StayInBoundsWhenCorrupted) {
