@@ -33,6 +33,7 @@ def main() -> None:
     parser.add_argument("builds", nargs="+", metavar="NAME=PROGRAM", help="Each build's `microtome`")
     parser.add_argument("--hosts", required=True, help="The machines' names, with {} for the index")
     parser.add_argument("--etcd", type=Path, required=True)
+    parser.add_argument("--computed-disks", action="store_true", help="For `step.py --computed`")
     arguments = parser.parse_args()
     folder: Path = arguments.folder
     builds = dict(build.split("=", 1) for build in arguments.builds)
@@ -47,6 +48,7 @@ def main() -> None:
     if not (folder / "keys").exists():
         seeds = ",".join(arguments.hosts.format(index) for index in range(3))
         init = [next(iter(builds.values())), "init", "--dir", folder / "keys", "--seed", seeds]
+        init += ["--computed-disks"] if arguments.computed_disks else []
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -34,6 +34,7 @@ class Site:
     machines: int
     racks: int
     small: bool  # For a rehearsal on one machine.
+    computed: bool = False  # The disks are, and hold the whole archive.
 
     def host(self, index: int) -> str:
         return self.hosts.format(index)
@@ -59,9 +60,16 @@ class Site:
                 "disk-mb-per-s": 400,
                 "cache-mb": 4096,
                 "ingest-mb-per-s": 100 * part,
-                "scans-gb": 2400 * part - (largest_gb if scenario.unshared else 0),
+                "scans-gb": (4600 if self.computed else 2400) * part
+                - (largest_gb if scenario.unshared else 0),
                 "largest-gb": 0 if scenario.unshared else largest_gb,
             }
+        if self.computed:
+            options |= (
+                {"computed-scans": 60, "computed-gb": 10}
+                if self.small
+                else {"computed-scans": 6000, "computed-gb": 45_000 * part}
+            )
         if scenario.variants:
             options["variant"] = scenario.variants
         return ["small" if self.small else "full", *(f"--{key}={value}" for key, value in options.items())]

@@ -6,6 +6,7 @@ Run it from the folder that pack.py has filled. README.md has the steps in order
 
 import argparse
 import json
+import signal
 import sys
 import threading
 import time
@@ -20,6 +21,7 @@ from plan import SCENARIOS, Scenario, Site, timetable  # noqa: E402
 from play import keep_links_awake, serve, view  # noqa: E402
 
 START_PATIENCE_S = 240
+PLANTERS = 8  # Machines. Each scan is a call to every holder, so more would only queue.
 
 
 def generate(machine: Machine, build: str, name: str, scenario: Scenario) -> dict[str, Any]:
@@ -52,10 +54,19 @@ def start(machine: Machine, arguments: argparse.Namespace) -> None:
         options += ["--cache-mb", shape["cache_mb_per_node"], "--dir", machine.node_dir, "--disk", *disks]
         require(build, "join", PACK / "keys/join.json", *options)
         (machine.home / "first-build").write_text(build)
+    (machine.home / "lost").unlink(missing_ok=True)
     machine.run_node(build)
     if machine.index == 0:
         print(call(build, "catalog", "found", "--dir", machine.node_dir).stderr, end="")
         report_nodes(machine, build)
+
+
+def plant(machine: Machine, build: str) -> None:
+    planters, began = min(PLANTERS, machine.site.storage), time.time()
+    if machine.index < planters:
+        options = "--share", f"{machine.index}/{planters}", "--out", machine.home / "loaded"
+        require(build, "bench", "load", machine.home / "layout", *options)
+        print(f"{time.time() - began:.0f} s")
 
 
 def load(machine: Machine, arguments: argparse.Namespace) -> None:
@@ -64,6 +75,8 @@ def load(machine: Machine, arguments: argparse.Namespace) -> None:
     if machine.role != "storage":
         return
     largest, *slabs = layout(machine, arguments.build)["scans"]
+    if machine.site.computed:
+        return plant(machine, arguments.build)
     work: list[tuple[dict[str, Any], list[str]]] = [(slab, []) for slab in slabs[index::storage]]
     sharers = max(1, storage - len(slabs))
     if index >= storage - sharers:
@@ -88,8 +101,11 @@ def load(machine: Machine, arguments: argparse.Namespace) -> None:
 def deal_viewers(folder: Path, scans: list[dict[str, Any]]) -> None:
     """Moves each viewer from the scans that it chose to others of the same shape, out of `scans`."""
     scenario = json.loads((folder / "scenario.json").read_text())
+    by_dims: dict[str, list[str]] = {}
+    for scan in scans:
+        by_dims.setdefault(str(scan["dims"]), []).append(scan["name"])
     alike = {
-        chosen["name"]: (rank, [scan["name"] for scan in scans if scan["dims"] == chosen["dims"]])
+        chosen["name"]: (rank, by_dims.get(str(chosen["dims"]), []))
         for rank, chosen in enumerate(scenario["scans"])
     }
     lines = []
@@ -123,6 +139,8 @@ def node_build(machine: Machine, wanted: str, arguments: argparse.Namespace) -> 
 
 def play(machine: Machine, arguments: argparse.Namespace) -> None:
     """Plays the runs one after another, at times that follow from --at."""
+    if (machine.home / "lost").exists():
+        return
     runs = timetable(arguments.at, arguments.runs, arguments.switch_s, arguments.connect_s)
     for run in runs:
         program(run.clients)
@@ -148,11 +166,41 @@ def play(machine: Machine, arguments: argparse.Namespace) -> None:
 
 def restart(machine: Machine, arguments: argparse.Namespace) -> None:
     """Restarts the nodes with a build, as after that build's program has been replaced."""
-    if machine.role == "storage":
+    if machine.role == "storage" and not (machine.home / "lost").exists():
         machine.stop_node()
         machine.run_node(node_build(machine, arguments.build, arguments))
     if machine.index == 0:
         report_nodes(machine, arguments.build)
+
+
+def lose(machine: Machine, arguments: argparse.Namespace) -> None:
+    """Kills the nodes of the last rack but one. They stay away until the next `start`."""
+    if machine.role == "storage" and machine.site.rack(machine.index) == machine.site.racks - 1:
+        (machine.home / "lost").touch()
+        machine.stop_node(signal.SIGKILL)
+
+
+def settle(machine: Machine, arguments: argparse.Namespace) -> None:
+    """The first machine prints the cluster's state every 5 s, until it has been audited and at rest for 15 s."""
+    began, calm = time.time(), 0
+    while machine.index == 0 and calm <= 3:
+        if time.time() > began + arguments.seconds:
+            raise SystemExit("the cluster has not settled")
+        asked = time.time()
+        status = json.loads(call(arguments.build, "status", "--json").stdout or "{}")
+        nodes = status.get("nodes", [])
+        work = {key: status.get(key) for key in ("under_replicated", "moving_scans", "unassessed_scans")}
+        work["unaudited"] = len(status.get("unaudited") or [])
+        calm = calm + 1 if set(work.values()) == {0} and status["catalog"] == "ok" else 0
+        used = sum(disk["used_bytes"] for node in nodes for disk in node["disk_status"])
+        up = sum(node["state"] == "up" for node in nodes)
+        print(
+            f"{asked - began:5.0f} s: status took {time.time() - asked:.1f} s, {up} up,",
+            f"{status.get('scans')} scans, {used / 1e12:.3f} TB,",
+            *(f"{key} {value}" for key, value in work.items()),
+            flush=True,
+        )
+        time.sleep(max(0, asked + 5 - time.time()))
 
 
 def stop(machine: Machine, arguments: argparse.Namespace) -> None:
@@ -170,12 +218,15 @@ def main() -> None:
     parser.add_argument("--home", type=Path, required=True, help="A folder for the node's data or the traces")
     parser.add_argument("--results", type=Path, required=True, help="A folder for what report.py reads")
     parser.add_argument("--small", action="store_true", help="Small scans and four viewers, for a rehearsal")
+    parser.add_argument("--computed", action="store_true", help="6,000 scans of 45 TB, on computed disks")
     steps = parser.add_subparsers(required=True)
-    for step in start, load, prepare, play, restart, stop:
+    for step in start, load, prepare, play, restart, lose, settle, stop:
         options = steps.add_parser(step.__name__, help=step.__doc__)
         options.set_defaults(step=step)
-        if step in (start, load, prepare, restart):
+        if step in (start, load, prepare, restart, settle):
             options.add_argument("build")
+        if step is settle:
+            options.add_argument("--seconds", type=int, default=540, help="Then it gives up")
         if step in (play, restart):
             options.add_argument(
                 "--every-node", action="store_true", help="The last too. There may be no way back"
@@ -195,7 +246,14 @@ def main() -> None:
             )
             options.add_argument("runs", nargs="+", metavar="SCENARIO:BUILD[:NODES_BUILD]")
     arguments = parser.parse_args()
-    site = Site(arguments.hosts, arguments.storage, arguments.machines, arguments.racks, arguments.small)
+    site = Site(
+        arguments.hosts,
+        arguments.storage,
+        arguments.machines,
+        arguments.racks,
+        arguments.small,
+        arguments.computed,
+    )
     machine = Machine(site, arguments.index, arguments.home.resolve(), arguments.results)
     for folder in machine.home, machine.results:
         folder.mkdir(parents=True, exist_ok=True)

@@ -6,6 +6,7 @@
 
 #include "bench/chaos.h"
 #include "bench/motion.h"
+#include "bench/planting.h"
 #include "bench/slow_machines.h"
 #include "bench/variants.h"
 
@@ -55,6 +56,7 @@ std::vector<Phantom> make_scans(const Preset& preset, const Recipe& recipe, Rand
   std::vector<Phantom> scans;
   const auto add = [&](const Dims& dims) {
     scans.push_back({fmt::format("scan-{}", scans.size()), dims, random.below(1U << 31)});
+    if (recipe.computed_scans > 0) scans.back() = as_computed(scans.back());
   };
   if (cube_bytes > 0) add(cube_of(cube_bytes));
   const long slabs = std::lround((total_bytes - cube_bytes) / (2.0 * width * width * thickness));
@@ -95,6 +97,7 @@ Result<Scenario> generate(const Recipe& recipe) {
                     .disks_per_node = preset->disks,
                     .racks = recipe.racks,
                     .disk = {recipe.disk_mb_per_s.value_or(preset->disk_mb_per_s), kDiskLatencyMs},
+                    .computed_disks = recipe.computed_scans > 0,
                     .cache_mb_per_node = recipe.cache_mb.value_or(preset->cache_mb),
                     .threads_per_node = preset->threads,
                     .warmup_ms = preset->warmup_s * 1000,
@@ -120,6 +123,7 @@ Result<Scenario> generate(const Recipe& recipe) {
   std::ranges::stable_sort(scenario.events, {}, &Event::t_ms);
   scenario.trace = make_trace(audience, scenario.scans, recipe.seed);
   if (chaos) vary_requests(scenario.trace, random);
+  MT_TRY(add_resting_scans(scenario.scans, recipe.computed_scans, recipe.computed_gb, random));
   return scenario;
 }
 

@@ -30,9 +30,12 @@ struct Recipe {
   std::optional<double> ingest_mb_per_s;
   std::optional<double> scans_gb;    // In all, before replication.
   std::optional<double> largest_gb;  // Of that, one cube. The rest is slabs.
-  std::uint32_t faults = 200;        // For `chaos`.
-  bool disk_faults = false;          // For `chaos`: also fill disks, fail reads and destroy data.
-  bool cuts = false;                 // For `chaos`: also cut the network, which needs privileges.
+  // With these, the disks are computed, and scans that nobody views make up the count and the size.
+  std::uint32_t computed_scans = 0;
+  double computed_gb = 0;
+  std::uint32_t faults = 200;  // For `chaos`.
+  bool disk_faults = false;    // For `chaos`: also fill disks, fail reads and destroy data.
+  bool cuts = false;           // For `chaos`: also cut the network, which needs privileges.
 };
 
 std::vector<std::string> scenario_names();

@@ -7,6 +7,7 @@
 #include "bench/events.h"
 #include "bench/gateways.h"
 #include "bench/meter.h"
+#include "bench/planting.h"
 #include "bench/scans.h"
 
 namespace microtome::bench {
@@ -15,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kIngestsAtOnce = 3;
+constexpr std::size_t kPlantingsAtOnce = 4;
 constexpr std::size_t kResetsAtOnce = 256;
 constexpr Duration kDropTimeout = 180s;  // A node first takes all of its cache's memory from the kernel.
 constexpr Duration kLeadTime = 100ms;    // For the viewers' threads to start.
@@ -36,11 +38,14 @@ Result<History> load(const Scenario& scenario, const Testbed& testbed, const Sha
   const bool repeats = std::ranges::any_of(scenario.scans, [&](const Phantom& scan) {
     return std::ranges::count(scenario.scans, scan.name, &Phantom::name) > 1;
   });
-  parallel_each(history.events.size(), repeats ? 1 : kIngestsAtOnce, [&](std::size_t i) {
+  const std::size_t at_once = scenario.computed_disks ? kPlantingsAtOnce : kIngestsAtOnce;
+  parallel_each(history.events.size(), repeats ? 1 : at_once, [&](std::size_t i) {
+    if (options.stop.stop_requested()) return;
     EventRecord& record = history.events[i];
     record.start_ms = timeline.now_ms();
-    if (const Result<> done = ingest_phantom(testbed, record, options.stop); !done)
-      record.set_error(done.error());
+    const Result<> done = scenario.computed_disks ? plant_phantom(testbed, record)
+                                                  : ingest_phantom(testbed, record, options.stop);
+    if (!done) record.set_error(done.error());
     record.end_ms = timeline.now_ms();
   });
   MT_TRY(check_not_stopped(options));
@@ -149,7 +154,8 @@ Result<History> run_locally(const Scenario& scenario, const LocalOptions& local,
                                           .threads = local.node_threads.value_or(scenario.threads_per_node),
                                           .tls = local.tls,
                                           .gateway = false,
-                                          .racks = scenario.racks}));
+                                          .racks = scenario.racks,
+                                          .computed_disks = scenario.computed_disks}));
   const Faults faults(cluster, cuttable);
   MT_TRY(faults.start_all());
   Testbed testbed = MT_TRY(Testbed::reach(dir));

@@ -96,6 +96,7 @@ struct Scenario {
   std::uint32_t disks_per_node = 1;
   std::uint32_t racks = 0;  // If not 0, node k is in rack 1 + k mod `racks`.
   store::Throttle disk;
+  bool computed_disks = false;  // The initial scans are then planted, and not ingested. See planting.h.
   std::uint32_t cache_mb_per_node = 256;
   unsigned threads_per_node = 0;   // 0 shares out the machine's cores.
   Json settings = Json::object();  // For `cluster.settings`, if the run makes the cluster.

@@ -152,7 +152,7 @@ struct Cubes::Rules {
 };
 
 Cubes::Cubes(const Layout& layout, VersionId version, const geometry::Shape& shape)
-    : version_(version), stripes_(layout.whole ? 1 : kStripes) {
+    : version_(version), dealing_(dealing_of(layout)), stripes_(layout.whole ? 1 : kStripes) {
   const Dims counts = geometry::grid_of(shape, 0).counts;
   const std::uint32_t side = geometry::cube_side(counts);
   std::uint32_t cubes = 0;
@@ -234,10 +234,11 @@ Cubes::Outcome Cubes::Block::follow(const Steps& steps, Steps::Stripe stripe,
   return {{}, static_cast<std::uint32_t>(forks.size() - 1)};
 }
 
-Holders Cubes::Block::resolve(Outcome outcome, VersionId version, ExtentId extent) const {
+Holders Cubes::Block::resolve(Outcome outcome, VersionId version, ExtentId extent,
+                              const Dealing& dealing) const {
   while (outcome.fork != kNone) {
     const Fork& fork = forks[outcome.fork];
-    outcome = fork.sides[fork.disks.contains(version, extent) ? 1 : 0];
+    outcome = fork.sides[fork.disks.contains(version, extent, dealing) ? 1 : 0];
   }
   return outcome.holders;
 }

@@ -40,7 +40,7 @@ class Cubes {
   [[nodiscard]] Holders holders(std::uint32_t cube, ExtentId extent) const {
     const Block& block = block_of(cube);
     const Outcome found = block.outcome(cube, (mix64(extent) >> 32) * stripes_ >> 32);
-    return found.fork == kNone ? found.holders : block.resolve(found, version_, extent);
+    return found.fork == kNone ? found.holders : block.resolve(found, version_, extent, dealing_);
   }
   // The nodes that may hold something, in rising order.
   [[nodiscard]] std::vector<NodeId> nodes() const;
@@ -84,7 +84,8 @@ class Cubes {
       return dealt.amended == kNone ? Outcome{{dealt.first, dealt.stripes[stripe]}}
                                     : amended[dealt.amended][stripe];
     }
-    [[nodiscard]] Holders resolve(Outcome outcome, VersionId version, ExtentId extent) const;
+    [[nodiscard]] Holders resolve(Outcome outcome, VersionId version, ExtentId extent,
+                                  const Dealing& dealing) const;
     void amend(CubeHolders& cube, std::uint64_t key, std::uint32_t stripes, const Steps& steps);
     Outcome follow(const Steps& steps, Steps::Stripe stripe, int depth = 0);
     template <class Visit>
@@ -112,6 +113,7 @@ class Cubes {
   void visit_first_frame(ExtentId first, ExtentId end, const CubeTest& cube_wanted, const Visit& visit) const;
 
   VersionId version_;
+  Dealing dealing_;
   std::uint32_t stripes_;
   std::vector<Level>
       levels_;  // Of the first frame. The extents and cubes of each other follow the one before.

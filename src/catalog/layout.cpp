@@ -3,16 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/dealing.h"
-
 #include "catalog/cells.h"
 
 namespace microtome::catalog {
 
 using Kind = Layout::Step::Kind;
 
-bool Layout::DiskSet::contains(VersionId version, ExtentId extent) const {
-  return ((mask >> (disk_hash(version, salt, extent) % count)) & 1) != 0;
+bool Layout::DiskSet::contains(VersionId version, ExtentId extent, const Dealing& dealing) const {
+  return ((mask >> (salt < kLotSalt ? dealing : Dealing()).disk(version, salt, extent, count)) & 1) != 0;
 }
 
 std::vector<NodeId> Layout::nodes() const {
@@ -108,6 +106,9 @@ std::uint32_t width_for(std::uint64_t bytes, std::uint64_t step_bytes) {
   const std::uint64_t width = ((bytes - 1) / step_bytes) + 1;
   return width <= kWidest ? width : 0;
 }
+
+// Four blobs are about the longest read that slices join.
+Dealing dealing_of(const Layout& layout) { return {.run = layout.whole ? 4U : 0U, .width = layout.width}; }
 
 std::size_t count_racks(std::span<const Layout::Member> members, std::size_t most) {
   std::vector<std::uint32_t> racks;

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/dealing.h"
 #include "base/json.h"
 #include "base/types.h"
 
@@ -30,12 +31,14 @@ struct Layout {
   // The extents that a node's store deals to some of its disks. See base/dealing.h.
   struct DiskSet {
     static constexpr std::uint32_t kMaxDisks = 64;
+    // From this salt up, the "disks" are only lots, which each extent draws by itself.
+    static constexpr std::uint32_t kLotSalt = 1U << 31;
 
     std::uint32_t count = 1;  // Of all the node's disks.
     std::uint64_t mask = 0;   // Bit k stands for disk k.
     std::uint32_t salt = 0;
 
-    [[nodiscard]] bool contains(VersionId version, ExtentId extent) const;
+    [[nodiscard]] bool contains(VersionId version, ExtentId extent, const Dealing& dealing) const;
     bool operator==(const DiskSet&) const = default;
   };
 
@@ -91,6 +94,9 @@ Layout refounded(const Layout& earlier, std::vector<Layout::Member> members, std
 // The Layout::width of a new scan with so many bytes of voxels: one for each `step_bytes`, or all if that is
 // 0.
 std::uint32_t width_for(std::uint64_t bytes, std::uint64_t step_bytes);
+
+// How the nodes deal a version of this layout to their disks.
+Dealing dealing_of(const Layout& layout);
 
 // The racks of the members, up to `most`. A node whose rack is unknown counts as a rack.
 std::size_t count_racks(std::span<const Layout::Member> members, std::size_t most);

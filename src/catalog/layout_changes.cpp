@@ -12,10 +12,10 @@ using Member = Layout::Member;
 using Step = Layout::Step;
 using Kind = Step::Kind;
 
-constexpr std::size_t kMostSteps = 256;       // Every record carries them, and every reader replays them.
-constexpr std::size_t kMostLotSteps = 32;     // For one move.
-constexpr std::size_t kMostSizes = 8;         // Of rations. No more hand-overs apply to one extent.
-constexpr std::uint32_t kLotSalt = 1U << 31;  // Far from the salts by which nodes deal to their disks.
+constexpr std::size_t kMostSteps = 256;    // Every record carries them, and every reader replays them.
+constexpr std::size_t kMostLotSteps = 32;  // For one move.
+constexpr std::size_t kMostSizes = 8;      // Of rations. No more hand-overs apply to one extent.
+constexpr std::uint32_t kLotSalt = Layout::DiskSet::kLotSalt;
 constexpr std::uint32_t kShedSalt = 3U << 30;
 
 bool sheds(const Step& step) { return step.disks.salt >= kShedSalt; }

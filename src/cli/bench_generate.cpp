@@ -70,6 +70,11 @@ Action declare_generate(CLI::App& app) {
   app.add_option("--scans-gb", recipe->scans_gb, "The initial scans, in all")->check(CLI::Range(0.0, 1e5));
   app.add_option("--largest-gb", recipe->largest_gb, "Of that, one cube; 0 for none")
       ->check(CLI::Range(0.0, 1e5));
+  app.add_option("--computed-scans", recipe->computed_scans,
+                 "Use computed disks, and add scans that nobody views until there are so many")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--computed-gb", recipe->computed_gb, "The size of all those scans")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_option("--faults", recipe->faults, "For chaos: how many")
       ->capture_default_str()
       ->check(CLI::Range(1, 5000));

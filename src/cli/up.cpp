@@ -43,6 +43,8 @@ Action declare(CLI::App& app) {
   app.add_option("--disk-mb-per-s", settings.throttle.mb_per_s, "Each disk's bandwidth; 0 is unlimited");
   app.add_option("--disk-latency-ms", settings.throttle.latency_ms, "Added to each disk operation");
   app.add_flag("--disk-serial", settings.throttle.serial, "One operation at a time, as on a hard disk");
+  app.add_flag("--computed-disks", settings.computed_disks,
+               "For benchmarks only: the disks compute test scans and do not store them");
   app.add_option("--threads", settings.threads, "Each node's network threads; 0 shares out the cores")
       ->check(CLI::Range(0, 256));
   app.add_option("--replace-after-s", settings.replace_after_s,

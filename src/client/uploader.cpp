@@ -245,7 +245,7 @@ Result<> Uploader::drain(const std::stop_token& stop) {
 // ring.
 Result<> Uploader::open_writers(const std::stop_token& stop) {
   writing_ = true;
-  const ops::OpenWriter request(writer_, record_.layout.members.size());
+  const ops::OpenWriter request(writer_, record_.layout.members.size(), catalog::Placed::of(record_));
   const std::vector<NodeId> holders = holders_in(record_, record_.layout);
   const auto first_queued = [&](std::span<const NodeId> nodes) -> Result<std::optional<NodeId>> {
     for (const auto& [node, admission] : MT_TRY(ask_all(nodes, request, links_.size(), stop))) {

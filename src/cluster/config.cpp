@@ -6,12 +6,13 @@
 
 namespace microtome::cluster {
 
-Result<Charter> Charter::make(std::vector<std::string> founders) {
-  Charter charter{.cluster_id = access::random_hex(8),
-                  .token_key = access::random_hex(32),
-                  .founders = std::move(founders),
-                  .admin = access::new_grant("admin", "admin"),
-                  .viewer = access::new_grant("viewer", "read")};
+Result<Charter> Charter::make(std::vector<std::string> founders, bool computed_disks) {
+  Charter charter{
+      .cluster_id = std::string(computed_disks ? store::kComputedCluster : "") + access::random_hex(8),
+      .token_key = access::random_hex(32),
+      .founders = std::move(founders),
+      .admin = access::new_grant("admin", "admin"),
+      .viewer = access::new_grant("viewer", "read")};
   charter.authority = MT_TRY(access::make_authority(charter.cluster_id));
   return charter;
 }

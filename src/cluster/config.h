@@ -35,7 +35,7 @@ struct Charter {
   access::Grant admin;
   access::Grant viewer;
 
-  static Result<Charter> make(std::vector<std::string> founders);
+  static Result<Charter> make(std::vector<std::string> founders, bool computed_disks = false);
   static Result<Charter> load(const Path& join_file);
   [[nodiscard]] ClientConfig client(const access::Grant& grant) const;
 };

@@ -29,6 +29,7 @@
 #include "cluster/token_service.h"
 #include "control/agent.h"
 #include "control/members/cluster_view.h"
+#include "node/planting.h"
 #include "node/tile_service.h"
 #include "node/transfer_service.h"
 #include "store/mounts.h"
@@ -242,6 +243,10 @@ class Node {
     disk_lists_.install(*server_, *store_);
     guard_.install(*server_, [this] { return agent_->roster(); });
     install_admin_methods(*server_, *store_);
+    if (store::has_computed_disks(config_.cluster_id)) {
+      spdlog::warn("this is a test cluster, whose disks compute phantoms and claim room that they lack");
+      node::install_planting(*server_, *store_, config_.id);
+    }
     auditor_.emplace(
         dir_ / "audit",
         audit::Service::Site{config_.id, config_.address, log_files(dir_ / "node.log"),

@@ -38,11 +38,11 @@ std::unique_ptr<Source> phantom_source(std::uint32_t seed, const Dims& dims) {
 
 Result<std::unique_ptr<Source>> open_input(const std::string& input, const OpenOptions& options) {
   if (!names_phantom(input)) return open_source(input, options);
-  std::int32_t seed = -1;
+  std::uint32_t seed = 0;
   const char* const last = input.data() + input.size();
   const auto [end, error] = std::from_chars(input.data() + input.find(':') + 1, last, seed);
-  if (error != std::errc() || end != last || seed < 0) {
-    return fail(Code::invalid, "a phantom's seed must be a whole number from 0 to 2147483647");
+  if (error != std::errc() || end != last) {
+    return fail(Code::invalid, "a phantom's seed must be a whole number from 0 to 4294967295");
   }
   if (!options.dims) return fail(Code::invalid, "a phantom needs --dims X,Y,Z");
   if (options.type.value_or(VoxelType::uint16) != VoxelType::uint16) {

@@ -3,6 +3,7 @@
 #include <shared_mutex>
 
 #include "base/sleep.h"
+#include "node/arrangement.h"
 #include "ops/blob_batch.h"
 
 namespace microtome::node {
@@ -36,13 +37,16 @@ Result<> append_batch(store::Writer& writer, ByteView batch) {
 struct IngestWriters::Entry {
   std::shared_mutex mutex;                // Shared while appending.
   std::unique_ptr<store::Writer> writer;  // Null while it only holds a place, and once sealing has begun.
-  std::size_t nodes = 0;
+  store::Arrangement arrangement;
   Time heard = Clock::now();  // Under the map's mutex, as is the next.
   Time checked{};
 };
 
-IngestWriters::IngestWriters(store::Store& store, catalog::Directory& directory)
-    : store_(store), directory_(directory), reaper_(std::bind_front(&IngestWriters::discard_ended, this)) {}
+IngestWriters::IngestWriters(store::Store& store, NodeId self, catalog::Directory& directory)
+    : store_(store),
+      self_(self),
+      directory_(directory),
+      reaper_(std::bind_front(&IngestWriters::discard_ended, this)) {}
 
 Result<> IngestWriters::check_pending(const ops::WriterId& id) {
   std::unique_lock lock(mutex_);
@@ -81,11 +85,11 @@ Result<> IngestWriters::await_catalog(const ops::WriterId& id, const std::stop_t
   }
 }
 
-Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::make_entry(const ops::WriterId& id,
-                                                                        std::size_t nodes) {
+Result<std::shared_ptr<IngestWriters::Entry>> IngestWriters::make_entry(
+    const ops::WriterId& id, const store::Arrangement& arrangement) {
   auto entry = std::make_shared<Entry>();
-  entry->writer = MT_TRY(store_.write(catalog::version_id(id.name, id.nonce), nodes));
-  entry->nodes = nodes;
+  entry->writer = MT_TRY(store_.write(catalog::version_id(id.name, id.nonce), arrangement));
+  entry->arrangement = arrangement;
   return entry;
 }
 
@@ -120,10 +124,14 @@ bool IngestWriters::admit(const ops::WriterId& id, Entries& evicted) {
 // A client opens a writer again only after it has given up the last, whose unsealed batches go.
 Result<ops::Admission> IngestWriters::open(const ops::OpenWriter& request) {
   const ops::WriterId& id = request.writer;
+  const bool placed = !request.version.layout.members.empty();
+  if (placed) MT_TRY(geometry::check_shape(request.version.shape));
   if (Entries evicted; !admit(id, evicted)) return ops::Admission(true);
   const auto opened = [&]() -> Result<std::shared_ptr<Entry>> {
     MT_TRY(check_pending(id));
-    return replace(id, MT_TRY(make_entry(id, request.nodes)));
+    const auto arrangement =
+        placed ? arrangement_of(request.version, self_) : store::Arrangement{request.nodes};
+    return replace(id, MT_TRY(make_entry(id, arrangement)));
   }();
   if (opened) return ops::Admission(false);
   discard(id);
@@ -161,7 +169,7 @@ Result<> IngestWriters::put(const ops::WriterId& id, ByteView batch) {
 
 Result<> IngestWriters::seal(const ops::SealWriter& request) {
   const ops::WriterId& id = request.writer;
-  const auto next = request.keep_open ? make_entry(id, MT_TRY(find(id))->nodes) : nullptr;
+  const auto next = request.keep_open ? make_entry(id, MT_TRY(find(id))->arrangement) : nullptr;
   const std::shared_ptr<Entry> entry = MT_TRY(replace(id, next.value_or(nullptr)));
   std::unique_lock lock(entry->mutex);
   const std::unique_ptr<store::Writer> writer = std::move(entry->writer);

@@ -22,7 +22,7 @@ Result<> append_batch(store::Writer& writer, ByteView batch);
 // client may only be asleep, so it stays until its ingest ends or another needs its place.
 class IngestWriters {
  public:
-  IngestWriters(store::Store& store, catalog::Directory& directory);
+  IngestWriters(store::Store& store, NodeId self, catalog::Directory& directory);
 
   // Writers past the limit are admitted in the order in which they first asked.
   Result<ops::Admission> open(const ops::OpenWriter& request);
@@ -50,13 +50,14 @@ class IngestWriters {
 
   Result<> check_pending(const ops::WriterId& id);
   Result<> await_catalog(const ops::WriterId& id, const std::stop_token& give_up);
-  Result<std::shared_ptr<Entry>> make_entry(const ops::WriterId& id, std::size_t nodes);
+  Result<std::shared_ptr<Entry>> make_entry(const ops::WriterId& id, const store::Arrangement& arrangement);
   bool admit(const ops::WriterId& id, Entries& evicted);
   Result<std::shared_ptr<Entry>> find(const ops::WriterId& id);
   Result<std::shared_ptr<Entry>> replace(const ops::WriterId& id, std::shared_ptr<Entry> next);
   void discard_ended(const std::stop_token& stop);
 
   store::Store& store_;
+  const NodeId self_;
   catalog::Directory& directory_;
   std::mutex mutex_;
   std::map<ops::WriterId, std::shared_ptr<Entry>> entries_;

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "node/arrangement.h"
 #include "node/ingest_writers.h"
 
 namespace microtome::node {
@@ -58,7 +59,8 @@ Result<ShareFiller::Progress> ShareFiller::fill(const Share& share) {
   // Start anywhere, so that extents which are out of reach cannot hold up the same others at every call.
   std::ranges::rotate(wanted,
                       wanted.begin() + static_cast<std::ptrdiff_t>(std::random_device()() % wanted.size()));
-  const Copied copied = MT_TRY(copy({&part, 1}, share.target.members.size(), Puller::Purpose::ingest));
+  const auto arrangement = arrangement_of({share.record.id(), share.record.shape(), share.target}, self_);
+  const Copied copied = MT_TRY(copy({&part, 1}, arrangement, Puller::Purpose::ingest));
   if (copied.unwritable) return fail(Code::internal, "{}", *copied.unwritable);
   const bool advancing = copied.sealed > 0 && copied.sealed + copied.unread.size() < wanted.size();
   return Progress{wanted.size() - copied.sealed, copied.sealed, advancing ? std::nullopt : copied.failure};
@@ -77,7 +79,8 @@ Result<catalog::FillReply> ShareFiller::fill(const catalog::FillOrder& order) {
     if (node != kAnyNode) part.record.layout = {{{std::min(node, self_)}, {std::max(node, self_)}}};
   }
   if (parts.empty()) return catalog::FillReply{};
-  const Copied copied = MT_TRY(copy(parts, order.nodes, Puller::Purpose::repair));
+  const store::Arrangement arrangement{order.nodes, catalog::dealing_of(order.record.layout)};
+  const Copied copied = MT_TRY(copy(parts, arrangement, Puller::Purpose::repair));
   if (copied.unwritable) return catalog::FillReply{.copied = copied.sealed, .unwritable = copied.unwritable};
   catalog::FillReply reply{.ahead = copied.sealed};
   for (std::size_t k = 0; k < parts.size(); ++k) {
@@ -93,9 +96,10 @@ Result<catalog::FillReply> ShareFiller::fill(const catalog::FillOrder& order) {
   return reply;
 }
 
-Result<ShareFiller::Copied> ShareFiller::copy(std::span<const Puller::Part> parts, std::size_t nodes,
+Result<ShareFiller::Copied> ShareFiller::copy(std::span<const Puller::Part> parts,
+                                              const store::Arrangement& arrangement,
                                               Puller::Purpose purpose) {
-  const auto writer = store_.write(parts.front().record.id(), nodes);
+  const auto writer = store_.write(parts.front().record.id(), arrangement);
   if (!writer) return Copied{{}, 0, writer.error().message};
   Result<> stored;
   const auto keep = [&](ByteView blobs) { return (stored = append_batch(**writer, blobs)).has_value(); };

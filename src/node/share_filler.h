@@ -54,7 +54,8 @@ class ShareFiller {
 
   // Those of the extents, which must rise, that this node has no good copy of.
   std::vector<ExtentId> lacked(VersionId version, std::span<const ExtentId> extents);
-  Result<Copied> copy(std::span<const Puller::Part> parts, std::size_t nodes, Puller::Purpose purpose);
+  Result<Copied> copy(std::span<const Puller::Part> parts, const store::Arrangement& arrangement,
+                      Puller::Purpose purpose);
 
   store::Store& store_;
   const NodeId self_;

@@ -26,6 +26,9 @@ constexpr Work kCopyWork = 40'000;  // To encrypt and send a blob.
 constexpr std::size_t kMaxReading = 768;
 constexpr std::size_t kMaxBlobDepth = 128;  // A hard disk needs many reads in its queue, to join them.
 constexpr std::int64_t kMaxNodeBlobs = 1024;
+// An export that keeps up may have more while the node has few. Its longest read must fit in its backlog.
+constexpr std::int64_t kFewNodeBlobs = 512;
+constexpr std::size_t kExportBacklog = 4 * kMiB;
 constexpr std::size_t kMaxTasks = 512;
 constexpr std::size_t kMaxQueuedExtents = 1 << 16;
 constexpr std::uint64_t kBackgroundEvery = 4;  // Of a session's turns, its background work goes first in one.
@@ -77,6 +80,8 @@ std::uint64_t task_number(std::uint64_t serial, bool background) {
   return (2 * serial) + (background ? 1 : 0);
 }
 bool is_background(std::uint64_t task) { return task % 2 == 1; }
+
+bool only_copies(const ops::Leaf& leaf, bool background) { return background && leaf.work == 0; }
 
 std::uint32_t micros(Duration duration) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(duration / 1us, 0, UINT32_MAX));
@@ -332,7 +337,10 @@ Work TileSession::run_blob_leaf(Task& task, Work allowance) {
 void TileSession::answer_blob(Task& task, ExtentId extent, ByteView blob) {
   if (out_.size() >= shrunk(kTurnBytes)) flush();
   // A blob that the client is too slow to take is dropped, and read again when it is ready.
-  const bool fits = host_.backlog() < shrunk(kTurnBytes);
+  const bool fits =
+      host_.backlog() < (only_copies(task.leaf, task.background) && meters().unsent < kMuchUnsent / 2
+                             ? kExportBacklog
+                             : shrunk(kTurnBytes));
   blob_depth_ = std::clamp<std::size_t>(fits ? blob_depth_ + 1 : blob_depth_ / 2, 1, kMaxBlobDepth);
   if (!fits) return task.todo.push_back(extent);
   answer(task, [&] {
@@ -429,6 +437,9 @@ std::size_t TileSession::room_to_read(const Task& task) const {
   // A session may always read one blob, whatever the others are reading.
   const auto node_room = static_cast<std::size_t>(std::max<std::int64_t>(kMaxNodeBlobs - meters().blobs, 0));
   const std::size_t held = task.background ? blobs_ + waiting_blobs_ : urgent_blobs_ + task.blobs.size();
+  if (only_copies(task.leaf, task.background) && blob_depth_ == kMaxBlobDepth &&
+      meters().blobs < kFewNodeBlobs)
+    return kFewNodeBlobs - meters().blobs;
   return held == 0 && node_room == 0 ? 1 : std::min(node_room, blob_depth_ - std::min(blob_depth_, held));
 }
 

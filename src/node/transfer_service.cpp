@@ -18,7 +18,7 @@ class Service final : public TransferService {
  public:
   Service(wire::Router& router, store::Store& store, NodeId self, const wire::Credentials& credentials,
           catalog::Directory& directory)
-      : writers_(store, directory), filler_(store, self, credentials, directory, courtesy_) {
+      : writers_(store, self, directory), filler_(store, self, credentials, directory, courtesy_) {
     const auto serve = [&](const char* method, Role role, auto handler) {
       router.on(method, role, wire::Lane::bulk, std::bind_front(handler, this));
     };

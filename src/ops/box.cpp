@@ -80,8 +80,8 @@ BoxJob::BoxJob(const Version& version, const Crop& crop, bool bulk)
 bool BoxJob::plan() { return crop_.extend_plan(extents_, kExtentsAStep); }
 
 std::vector<ExtentId> BoxJob::split() {
-  answer_cost = bulk_ ? geometry::extent_bytes(crop_.type())
-                      : std::max(crop_.bytes() / extents_.size(), kLeastAnswerCost);
+  answer_cost =
+      bulk_ ? FetchJob::cost_of(crop_.type()) : std::max(crop_.bytes() / extents_.size(), kLeastAnswerCost);
   return std::move(extents_);
 }
 

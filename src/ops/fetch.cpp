@@ -18,7 +18,7 @@ FetchJob::FetchJob(const Version& version, std::vector<ExtentId> extents, OnBlob
       on_blob_(std::move(on_blob)),
       on_end_(std::move(on_end)) {
   order.background = true;
-  answer_cost = geometry::extent_bytes(version->record.info.volume.type);
+  answer_cost = cost_of(version->record.info.volume.type);
 }
 
 }  // namespace microtome::ops

@@ -16,6 +16,8 @@ class FetchJob : public VersionJob {
  public:
   static constexpr const char* kName = "fetch";
   static Result<Leaf> leaf(ByteView parameters);
+  // The credit for one blob. A usual one has half of its voxels' bytes, and none has much more than all.
+  static constexpr std::size_t cost_of(VoxelType type) { return geometry::extent_bytes(type) / 2; }
 
   // At least 64 readable bytes follow the blob. An error ends the fetch.
   using OnBlob = std::function<Result<>(ExtentId, ByteView blob)>;

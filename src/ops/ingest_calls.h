@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/ranges.h"
-#include "catalog/record.h"
+#include "catalog/fill.h"
 #include "wire/request.h"
 
 namespace microtome::ops {
@@ -24,8 +24,10 @@ struct Admission {
 
 struct OpenWriter {
   WriterId writer;
-  std::size_t nodes;  // In the layout. It decides how the store deals extents to disks.
-  MT_REQUEST(OpenWriter, "ingest.open", Admission, writer, nodes)
+  // These decide how the blobs lie on the node's disks. Clients before revision 7 give only the first.
+  std::size_t nodes;  // In the layout.
+  catalog::Placed version;
+  MT_REQUEST(OpenWriter, "ingest.open", Admission, writer, nodes, version)
 };
 
 // The message's data is a batch in the form of blob_batch.h. An empty one is a sign of life.

@@ -17,6 +17,13 @@ MT_VECTORISE void phantom_row(std::uint32_t seed, Dims start, std::uint32_t coun
   }
 }
 
+MT_VECTORISE void repeating_row(std::uint32_t seed, Dims start, std::uint32_t count, std::byte* out) {
+  for (std::size_t i = 0; i < count; ++i) {
+    const auto voxel = static_cast<std::uint16_t>(repeating_voxel(start[0] + i, start[1], start[2], seed));
+    std::memcpy(out + (2 * i), &voxel, 2);
+  }
+}
+
 // The voxel's bytes, in the low end of the result.
 std::uint64_t noise_voxel(VoxelType type, std::uint32_t hash) {
   switch (type) {
@@ -45,7 +52,9 @@ void fill_phantom(std::uint32_t seed, const Box& box, std::span<std::byte> out) 
   std::byte* row = out.data();
   for (std::uint32_t z = 0; z < box.size[2]; ++z) {
     for (std::uint32_t y = 0; y < box.size[1]; ++y, row += std::size_t{box.size[0]} * 2) {
-      phantom_row(seed, {box.start[0], box.start[1] + y, box.start[2] + z}, box.size[0], row);
+      const Dims start{box.start[0], box.start[1] + y, box.start[2] + z};
+      repeats(seed) ? repeating_row(seed, start, box.size[0], row)
+                    : phantom_row(seed, start, box.size[0], row);
     }
   }
 }

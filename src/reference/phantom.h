@@ -28,7 +28,19 @@ constexpr std::int32_t phantom_voxel(std::uint32_t x, std::uint32_t y, std::uint
          static_cast<std::int32_t>(voxel_hash(x, y, z, seed) >> 26) + (wall ? 1200 : 0);
 }
 
-// Writes the phantom's dense uint16 voxels in `box` to `out`, which is exactly that long.
+// A seed from 2^31 up names a repeating phantom: the first 248^3 voxels of phantom 0 again and again, each
+// lifted by an amount that the seed gives.
+inline constexpr std::uint32_t kRepeating = 1U << 31;
+inline constexpr std::uint32_t kPhantomPeriod = 248;
+
+constexpr bool repeats(std::uint32_t seed) { return seed >= kRepeating; }
+constexpr std::uint16_t phantom_lift(std::uint32_t seed) { return seed % 32768; }
+constexpr std::int32_t repeating_voxel(std::uint32_t x, std::uint32_t y, std::uint32_t z,
+                                       std::uint32_t seed) {
+  return phantom_voxel(x % kPhantomPeriod, y % kPhantomPeriod, z % kPhantomPeriod, 0) + phantom_lift(seed);
+}
+
+// Writes either kind of phantom's dense uint16 voxels in `box` to `out`, which is exactly that long.
 void fill_phantom(std::uint32_t seed, const Box& box, std::span<std::byte> out);
 
 // Likewise for the full-range noise volume of any type.

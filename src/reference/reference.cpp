@@ -48,8 +48,9 @@ MT_VECTORISE void locate(std::int64_t start, std::int64_t step, std::int64_t n, 
 }
 
 // The far neighbour needs no clamp: on the last voxel its weight is 0.
-MT_VECTORISE void blend_phantom(std::uint32_t seed, const std::array<AxisRun, 3>& runs, std::uint16_t fill,
-                                std::array<std::uint16_t, kRun>& pixels) {
+template <auto kVoxel>
+[[gnu::always_inline]] inline void blend_voxels(std::uint32_t seed, const std::array<AxisRun, 3>& runs,
+                                                std::uint16_t fill, std::array<std::uint16_t, kRun>& pixels) {
   const auto blend = [](std::int32_t a, std::int32_t b, std::int32_t w) {
     return a + ((((b - a) * w) + 8192) >> 14);
   };
@@ -58,8 +59,7 @@ MT_VECTORISE void blend_phantom(std::uint32_t seed, const std::array<AxisRun, 3>
     const std::uint32_t y = runs[1].lo[i];
     const std::uint32_t z = runs[2].lo[i];
     const auto along_x = [&] [[gnu::always_inline]] (std::uint32_t at_y, std::uint32_t at_z) {
-      return blend(phantom_voxel(x, at_y, at_z, seed), phantom_voxel(x + 1, at_y, at_z, seed),
-                   runs[0].weight[i]);
+      return blend(kVoxel(x, at_y, at_z, seed), kVoxel(x + 1, at_y, at_z, seed), runs[0].weight[i]);
     };
     const std::int32_t value =
         blend(blend(along_x(y, z), along_x(y + 1, z), runs[1].weight[i]),
@@ -69,13 +69,20 @@ MT_VECTORISE void blend_phantom(std::uint32_t seed, const std::array<AxisRun, 3>
   }
 }
 
+MT_VECTORISE void blend_phantom(std::uint32_t seed, const std::array<AxisRun, 3>& runs, std::uint16_t fill,
+                                std::array<std::uint16_t, kRun>& pixels) {
+  repeats(seed) ? blend_voxels<repeating_voxel>(seed, runs, fill, pixels)
+                : blend_voxels<phantom_voxel>(seed, runs, fill, pixels);
+}
+
 // Passes the phantom's pixels to `take`, in order and in pieces.
 template <class Take>
 void cut_phantom(std::uint32_t seed, const Dims& dims, const SliceRequest& request, const HalvedAxes& axes,
                  Take take) {
   if (request.level != 0 || request.slab != SlabMode::none) {
-    const Source full{VoxelType::uint16, dims,
-                      [seed](const Dims& at) { return phantom_voxel(at[0], at[1], at[2], seed); }};
+    const Source full{VoxelType::uint16, dims, [seed](const Dims& at) {
+                        return (repeats(seed) ? repeating_voxel : phantom_voxel)(at[0], at[1], at[2], seed);
+                      }};
     Bytes pixels;
     extract(level_source(full, false, axes, request.level), request, pixels);
     take(pixels.view());

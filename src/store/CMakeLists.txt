@@ -1,2 +1,2 @@
 find_package(absl REQUIRED GLOBAL)
-microtome_module(store mt_base mt_geometry uring absl::inlined_vector)
+microtome_module(store mt_base mt_geometry mt_reference uring absl::inlined_vector)

@@ -26,8 +26,13 @@ struct Reach {
 constexpr Reach kNarrow{128 * kKiB, 0, 4};
 // A hard disk passes over the longest gap in a third of a seek, and reads the longest run in under one.
 constexpr Reach kWide{kMiB, 512 * kKiB, 256};
+// While no slices are being read, none waits behind a longer run, which gets 74% of a hard disk's bandwidth.
+constexpr Reach kWidest{4 * kMiB, 512 * kKiB, 256};
 constexpr double kSeekMs = 2;  // No flash takes this long for each read, unless it is sick or rationed.
+// A wide run that takes so much longer than expected shows a disk that is bound by its bytes. The estimate
+// for a hard disk is low after it has been written in order, so at least a seek is expected.
 constexpr double kDearRatio = 3;
+constexpr double kUsualSeekMs = 6;
 constexpr Duration kNarrowFor = 1min;
 
 // One long sample may be a hiccup of this process, so it moves an estimate by a bounded step.
@@ -54,20 +59,20 @@ double Scheduler::Disk::depth() const {
   return std::min(64.0, (1.25 * latency_ms + to_ms(kTick)) / service_ms + (slow ? 0 : 0.75));
 }
 
+bool Scheduler::Disk::viewed(Time now) const { return now - last_slice <= kSlicesLinger; }
+
 bool Scheduler::Disk::seeks(Time now) const {
   return service_ms > kSeekMs && !lagging && now >= narrow_until;
 }
 
 Lane* Scheduler::Disk::next_lane(Time now) {
   auto& [slices, prefetches, bulk] = lanes;
-  const bool unviewed = now - last_slice > kSlicesLinger;
-  // One write is more work than a new disk's depth, and only writes that overlap show whether they can.
   // Reads for a disk that seeks do better to wait, and be joined.
-  if (running_work >= depth()) {
-    const bool overlaps = unviewed && running < kLeastBulkDepth && slices.empty() && !bulk.empty();
-    return overlaps && (bulk.front().kin.first == nullptr || !seeks(now)) ? &bulk : nullptr;
-  }
-  const bool bulk_ready = !bulk.empty() && (running_bulk == 0 || unviewed);
+  const bool overlaps = !viewed(now) && !bulk.empty() && (bulk.front().kin.first == nullptr || !seeks(now));
+  // One write is more work than a new disk's depth, and only writes that overlap show whether they can.
+  if (running_work >= depth())
+    return overlaps && running < kLeastBulkDepth && slices.empty() ? &bulk : nullptr;
+  const bool bulk_ready = !bulk.empty() && (running_bulk == 0 || overlaps);
   if (bulk_ready && bulk_credit > 0) return &bulk;
   if (!slices.empty()) return &slices;
   if (!prefetches.empty()) return &prefetches;
@@ -122,7 +127,7 @@ void Scheduler::finished(const Run& run, Time when) {
   disk.running_work -= run.work;
   --disk.running;
   if (run.priority == Priority::bulk) --disk.running_bulk;
-  if (run.wide && each_ms > kDearRatio * disk.service_ms) {
+  if (run.wide && each_ms > kDearRatio * std::max(disk.service_ms, kUsualSeekMs)) {
     disk.narrow_until = when + kNarrowFor;
   } else {
     disk.learn(run, took_ms);
@@ -190,9 +195,13 @@ Run Scheduler::run_of(Job& job) {
 }
 
 // Takes the next job out of the lane, with those of the same client that lie near it.
-Run Scheduler::join(Lane& lane, bool wide) {
-  const Reach& reach = wide ? kWide : kNarrow;
+Run Scheduler::join(Lane& lane, Time now) {
   Job& head = lane.take_turn();
+  const Disk& disk = disks_[head.disk];
+  const bool wide = disk.seeks(now);
+  const Reach& reach = !wide                                                 ? kNarrow
+                       : head.priority != Priority::bulk || disk.viewed(now) ? kWide
+                                                                             : kWidest;
   near_.assign(1, &head);
   Job* other = head.kin.first != nullptr ? head.next : nullptr;
   for (std::size_t looked = 0; other != nullptr && looked < reach.jobs; other = other->next, ++looked) {
@@ -242,8 +251,7 @@ void Scheduler::decide(Time now, Actions& actions) {
   for (Disk& disk : disks_) {
     shed(disk, Priority::slice, now, actions);
     shed(disk, Priority::prefetch, now, actions);
-    while (Lane* lane = disk.next_lane(now))
-      disk.start(actions.start.emplace_back(join(*lane, disk.seeks(now))), now);
+    while (Lane* lane = disk.next_lane(now)) disk.start(actions.start.emplace_back(join(*lane, now)), now);
   }
 }
 

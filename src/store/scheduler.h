@@ -83,6 +83,7 @@ class Scheduler {
 
     [[nodiscard]] double wait_ms(Priority priority, Time now) const;
     [[nodiscard]] double depth() const;
+    [[nodiscard]] bool viewed(Time now) const;
     [[nodiscard]] bool seeks(Time now) const;
     Lane* next_lane(Time now);
     void start(Run& run, Time now);
@@ -93,7 +94,7 @@ class Scheduler {
   std::optional<double> median_of_others(const Disk& disk, Measure measure);
   void shed(Disk& disk, Priority priority, Time now, Actions& actions);
   Run run_of(Job& job);
-  Run join(Lane& lane, bool wide);
+  Run join(Lane& lane, Time now);
 
   std::vector<Disk> disks_;
   std::uint64_t runs_ = 0;

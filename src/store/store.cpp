@@ -7,10 +7,12 @@
 #include <future>
 #include <set>
 
+#include "store/computed_files.h"
 #include "store/covered_folders.h"
 #include "store/disk_records.h"
 #include "store/neighbours.h"
 #include "store/notes.h"
+#include "store/planting.h"
 #include "store/reader.h"
 #include "store/scrubber.h"
 #include "store/trim.h"
@@ -33,13 +35,14 @@ std::string state_name(Disk::State state, bool slow) {
   return state == Disk::State::ok && slow ? "slow" : kNames.at(static_cast<std::size_t>(state));
 }
 
-// An extent's two copies are on disks of the same number, so that few pairs of disks can lose data together.
-// With this few nodes, that would leave too few disks to cover for a slow one, so each deals its own way.
-constexpr std::size_t kFewNodes = 16;
-
 constexpr std::size_t kRetriesAtOnce = 256;
 constexpr Duration kLockPatience = 1s;
 constexpr Duration kNeighbourPatience = 5s;
+
+std::shared_ptr<FileSystem> files_of(const StoreOptions& options) {
+  auto files = options.files ? options.files : FileSystem::real();
+  return has_computed_disks(options.cluster_id) ? with_computed_segments(std::move(files)) : files;
+}
 
 DiskList list_of(const StoreOptions& options) {
   if (!options.disks_stamp_ms) return {};
@@ -119,7 +122,7 @@ class DiskStore final : public Store {
       : context_{options.cluster_id,
                  options.node,
                  {},
-                 options.files ? options.files : FileSystem::real(),
+                 files_of(options),
                  KnownMounts(options.mounts_file),
                  Inventory(options.disks.size()),
                  {options.io_method, options.hung_after},
@@ -178,9 +181,15 @@ class DiskStore final : public Store {
     reader_.hurry(version, extents);
   }
 
-  Result<std::unique_ptr<Writer>> write(VersionId version, std::size_t nodes) override {
+  Result<std::unique_ptr<Writer>> write(VersionId version, const Arrangement& arrangement) override {
     refresh(Disk::Look::glance);
-    return make_writer(context_, disks_, version, nodes <= kFewNodes ? context_.node : 0);
+    return make_writer(context_, disks_, version, arrangement);
+  }
+
+  Result<> plant(VersionId version, const Arrangement& arrangement,
+                 std::span<const ComputedBlob> blobs) override {
+    refresh(Disk::Look::glance);
+    return plant_segments(context_, disks_, version, arrangement, blobs);
   }
 
   std::vector<VersionId> versions() override {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/dealing.h"
 #include "base/files.h"
 #include "base/types.h"
 #include "store/disk_list.h"
@@ -30,6 +31,13 @@ struct Throttle {
 };
 
 class FileSystem;
+struct ComputedBlob;
+
+// How the id of a test cluster begins, whose disks compute phantoms. See computed_files.h.
+inline constexpr std::string_view kComputedCluster = "computed-";
+inline bool has_computed_disks(std::string_view cluster_id) {
+  return cluster_id.starts_with(kComputedCluster);
+}
 
 // From the cheapest. Containers often forbid io_uring, and allow Linux's older asynchronous I/O.
 enum class IoMethod : std::uint8_t { io_uring, aio, threads };
@@ -153,6 +161,17 @@ struct DiskStatus {
 
 using ExtentTest = std::function<bool(ExtentId)>;
 
+// How a version's blobs are to lie on the disks.
+struct Arrangement {
+  std::size_t nodes = 0;  // That share the version.
+  Dealing dealing{};
+  // Whether readers ask this node first for the extent. Those copies are kept apart from the others, so that
+  // they can be read in long runs. It is called on several threads at once, unless it is empty.
+  ExtentTest read_first{};
+
+  [[nodiscard]] bool reads_first(ExtentId extent) const { return !read_first || read_first(extent); }
+};
+
 // The extents from `first` up to, and not including, `end`. By default, all.
 struct ExtentRange {
   std::uint64_t first = 0;
@@ -197,8 +216,13 @@ class Store {
 
   // The methods below may block on the disks.
 
-  // `nodes` is how many share the version.
-  virtual Result<std::unique_ptr<Writer>> write(VersionId version, std::size_t nodes) = 0;
+  virtual Result<std::unique_ptr<Writer>> write(VersionId version, const Arrangement& arrangement) = 0;
+  Result<std::unique_ptr<Writer>> write(VersionId version, std::size_t nodes) {
+    return write(version, Arrangement{nodes});
+  }
+  // Does what a writer and its seal would with these blobs. It fails unless the disks are computed.
+  virtual Result<> plant(VersionId version, const Arrangement& arrangement,
+                         std::span<const ComputedBlob> blobs) = 0;
   virtual std::vector<VersionId> versions() = 0;
   // Those of which `remove` would free something.
   virtual std::vector<VersionId> freeable_versions() = 0;

@@ -4,8 +4,8 @@
 #include <cstring>
 #include <future>
 
-#include "base/dealing.h"
 #include "store/page_table.h"
+#include "store/sorter.h"
 
 namespace microtome::store {
 namespace {
@@ -46,7 +46,7 @@ class Stream {
     std::unique_lock lock(mutex_);
     const bool backed_up = in_flight_ >= kChunksInFlight;
     lock.unlock();
-    return backed_up && context_.queue.activity(disk_.number()).stays_slow;
+    return backed_up && stays_slow();
   }
 
   // False if the disk takes no more blobs.
@@ -64,10 +64,15 @@ class Stream {
     return true;
   }
 
-  Result<> add(const Blob& blob, std::uint32_t checksum) {
-    MT_TRY(put(std::as_bytes(std::span(&checksum, 1))));
-    MT_TRY(put(blob.bytes));
-    index_.push_back({blob.extent, static_cast<std::uint32_t>(blob.bytes.size())});
+  // A slow disk holds nothing back, or the seal would wait for that.
+  void give_back(std::vector<Sorter::Record>& displaced) {
+    while (!sorter_.empty()) displaced.push_back(sorter_.take());
+  }
+
+  Result<> add(Sorter::Record record) {
+    if (stays_slow()) return put(record);
+    sorter_.add(std::move(record));
+    while (sorter_.overflows(disk_.room_bytes())) MT_TRY(put(sorter_.take()));
     return {};
   }
 
@@ -77,9 +82,11 @@ class Stream {
     return fail(Code::unavailable, "disk {} has failed or been replaced", disk_.root().string());
   }
 
-  [[nodiscard]] bool empty() const { return index_.empty(); }
+  [[nodiscard]] bool empty() const { return index_.empty() && sorter_.empty(); }
+  [[nodiscard]] std::size_t blobs_written() const { return index_.size(); }
 
   Result<> seal() {
+    while (!sorter_.empty()) MT_TRY(put(sorter_.take()));
     name_.record_bytes = written_ + filled_;
     name_.blobs = index_.size();
     MT_TRY(put(encode_tail(name_, index_).view()));
@@ -90,6 +97,13 @@ class Stream {
   }
 
  private:
+  [[nodiscard]] bool stays_slow() const { return context_.queue.activity(disk_.number()).stays_slow; }
+
+  Result<> put(const Sorter::Record& record) {
+    index_.push_back({record.extent, static_cast<std::uint32_t>(record.bytes.size() - kChecksumBytes)});
+    return put(record.bytes.view());
+  }
+
   Result<> put(ByteView bytes) {
     while (!bytes.empty()) {
       if (filled_ == 0) chunk_ = Blocks(kChunkBytes);
@@ -140,6 +154,7 @@ class Stream {
   SegmentName name_;
   std::unique_ptr<Draft> draft_;
   std::uint64_t generation_ = 0;  // The disk's, when the draft was made.
+  Sorter sorter_;
   std::vector<IndexEntry> index_;
   Blocks chunk_;
   std::size_t filled_ = 0;
@@ -153,8 +168,11 @@ class Stream {
 
 class SegmentWriter final : public Writer {
  public:
-  SegmentWriter(Context& context, Disks& disks, VersionId version, std::uint64_t salt)
-      : version_(version), salt_(salt), find_room_([&] { return find_room(context, disks); }) {
+  SegmentWriter(Context& context, Disks& disks, VersionId version, const Arrangement& arrangement)
+      : version_(version),
+        arrangement_(arrangement),
+        salt_(salt_of(context.node, arrangement)),
+        find_room_([&] { return find_room(context, disks); }) {
     for (Disk& disk : disks) streams_.emplace_back(context, disk, version, false);
   }
   SegmentWriter(Context& context, Disk& disk, VersionId version) : version_(version), salt_(0) {
@@ -168,10 +186,13 @@ class SegmentWriter final : public Writer {
       }
     }
     for (const Blob& blob : blobs) {
-      const std::uint32_t checksum = blob_checksum(version_, blob.extent, blob.bytes);
+      Sorter::Record record{blob.extent, arrangement_.reads_first(blob.extent)};
+      record.bytes.spare(kChecksumBytes + blob.bytes.size());
+      record.bytes.put(blob_checksum(version_, blob.extent, blob.bytes));
+      record.bytes.append(blob.bytes);
       const std::lock_guard lock(mutex_);
       if (sealed_) return fail(Code::invalid, "the segments are sealed already");
-      if (health_) health_ = add(blob, checksum);
+      if (health_) health_ = add(std::move(record));
       MT_TRY(Result<>(health_));
     }
     return {};
@@ -195,42 +216,57 @@ class SegmentWriter final : public Writer {
     std::unique_lock lock(mutex_);
     if (sealed_ || !out_of_room_) return 0;
     health_ = {};
-    const std::size_t blobs = blobs_;
     lock.unlock();
-    return seal() ? blobs : 0;
+    if (!seal()) return 0;
+    std::size_t blobs = 0;
+    for (const Stream& stream : streams_) blobs += stream.blobs_written();
+    return blobs;
   }
 
  private:
-  Result<> add(const Blob& blob, std::uint32_t checksum) {
+  Result<> add(Sorter::Record record) {
     for (const Stream& stream : streams_) MT_TRY(stream.check_draft());
-    Stream* stream = stream_for(blob);
-    if (stream == nullptr && find_room_()) stream = stream_for(blob);
+    std::vector<Sorter::Record> displaced;
+    MT_TRY(deal(std::move(record), displaced));
+    while (!displaced.empty()) {
+      for (Sorter::Record& each : std::exchange(displaced, {})) MT_TRY(deal(std::move(each), displaced));
+    }
+    return {};
+  }
+
+  Result<> deal(Sorter::Record record, std::vector<Sorter::Record>& displaced) {
+    Stream* stream = stream_for(record.extent, displaced);
+    if (stream == nullptr && find_room_()) stream = stream_for(record.extent, displaced);
     out_of_room_ = stream == nullptr;
     if (stream == nullptr) return no_room();
-    ++blobs_;
-    return stream->add(blob, checksum);
+    return stream->add(std::move(record));
   }
 
   // Rehashing spreads an unusable disk's share evenly. The last tries take any disk that works.
-  Stream* stream_for(const Blob& blob) {
+  Stream* stream_for(ExtentId extent, std::vector<Sorter::Record>& displaced) {
     const std::size_t disks = streams_.size();
-    std::uint64_t hash = disk_hash(version_, salt_, blob.extent);
+    std::uint64_t hash = arrangement_.dealing.disk(version_, salt_, extent, disks);
+    const std::uint64_t key = mix64(version_ + salt_) ^ (extent / std::max(arrangement_.dealing.run, 1U));
     for (std::size_t attempt = 0; attempt < 4 * disks; ++attempt) {
       const bool choosy = attempt < 3 * disks;
-      if (attempt > 0) hash = choosy ? mix64(hash + attempt) : attempt;
+      if (attempt > 0) hash = choosy ? mix64(mix64(key) + attempt) : attempt;
       Stream& stream = streams_[hash % disks];
-      if ((!choosy || !stream.lagging()) && stream.open()) return &stream;
+      if (choosy && stream.lagging()) {
+        stream.give_back(displaced);
+      } else if (stream.open()) {
+        return &stream;
+      }
     }
     return nullptr;
   }
 
   const VersionId version_;
+  const Arrangement arrangement_;
   const std::uint64_t salt_;
   const std::function<Result<>()> find_room_ = no_room;
   std::mutex mutex_;
   std::deque<Stream> streams_;
   Result<> health_;
-  std::size_t blobs_ = 0;
   bool out_of_room_ = false;
   bool sealed_ = false;
 };
@@ -238,9 +274,9 @@ class SegmentWriter final : public Writer {
 }  // namespace
 
 Result<std::unique_ptr<Writer>> make_writer(Context& context, Disks& disks, VersionId version,
-                                            std::uint64_t salt) {
+                                            const Arrangement& arrangement) {
   MT_TRY(find_room(context, disks));
-  return std::make_unique<SegmentWriter>(context, disks, version, salt);
+  return std::make_unique<SegmentWriter>(context, disks, version, arrangement);
 }
 
 std::unique_ptr<Writer> make_rewriter(Context& context, Disk& disk, VersionId version) {

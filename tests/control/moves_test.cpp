@@ -41,9 +41,13 @@ struct Site {
   std::size_t kill_disk(NodeId node, int disks) {
     Machine& machine = world.machines.at(node);
     const std::size_t before = stored(node);
-    for (auto& [id, extents] : machine.disks.extents)
-      std::erase_if(extents,
-                    [&, id = id](ExtentId extent) { return disk_hash(id, node, extent) % disks == 1; });
+    for (const std::string& name : names) {
+      const catalog::ScanRecord scan = record(name);
+      const Dealing dealing = catalog::dealing_of(scan.layout);
+      if (const auto held = machine.disks.extents.find(scan.id()); held != machine.disks.extents.end())
+        std::erase_if(held->second,
+                      [&](ExtentId extent) { return dealing.disk(scan.id(), node, extent, disks) == 1; });
+    }
     machine.ailments.disks = disks;
     ++machine.loss_stamp;
     machine.harmed = stage.clock.now();

@@ -99,7 +99,7 @@ TEST_P(StepsOfCubes, AHandOverMovesTheExtentsOfOneDiskToTheWholeCell) {
   hand_over(layout, 4, disk, {});
   const Copies after = copies_of(layout);
   for (const auto& [node, extent] : copies_of(before))
-    ASSERT_EQ(after.contains({node, extent}), node != 4 || !disk.contains(7, extent));
+    ASSERT_EQ(after.contains({node, extent}), node != 4 || !disk.contains(7, extent, dealing_of(before)));
   EXPECT_GT(with_more(layout, before).size(), 7);
   take_back(layout, 4);
   EXPECT_EQ(layout, before);
@@ -158,7 +158,7 @@ TEST_P(StepsOfCubes, RandomHistoriesKeepCopiesApartAndTheRuleIsFixed) {
       ASSERT_EQ(before.moved_in(placement), moved);
     }
   }
-  EXPECT_EQ(digest, GetParam() ? 957962699103510582U : 11738772457605618386U);
+  EXPECT_EQ(digest, GetParam() ? 577197485416659985U : 11738772457605618386U);
 }
 
 TEST(Steps, AreStoredAsDocumented) {

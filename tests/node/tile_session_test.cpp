@@ -111,6 +111,26 @@ class StalledClient : TileSession::Host, Extents {
     return reads_.back().extent.id == kUrgent;
   }
 
+  // Asks for many blobs as an export does, and ends the first `ended` reads at once. Returns the reads that
+  // had begun, and the bytes that the client was sent.
+  std::pair<std::size_t, std::size_t> export_blobs(std::size_t ended) {
+    std::vector<ExtentId> many(2000);
+    std::iota(many.begin(), many.end(), 0);
+    Bytes frame;
+    wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer,
+                      {.operation = ops::FetchJob::kName, .background = true}, many);
+    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+                                                       static_cast<Extents&>(*this), ops::all_operations());
+    EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
+    session->take_turn();
+    const std::string blob(32 * kKiB, 'x');
+    for (Arrival read : std::span(reads_).first(std::min(ended, reads_.size()))) {
+      read.blob = bytes_of(blob);
+      session->arrive(read);
+    }
+    return {reads_.size(), unsent_};
+  }
+
   std::vector<bool> yielded;      // After each ask.
   std::vector<wire::Kind> kinds;  // Of the first frame of each reply.
 
@@ -166,6 +186,13 @@ TEST(TileSession, RefusesAnAskThatNeedsALaterRevision) {
 }
 
 // A long read asks so whether an extent that lies far ahead is lost.
+TEST(TileSession, AnExportKeepsOneLongReadForAClientThatHasYetToTakeItAndNoMore) {
+  const auto [reads, sent] = StalledClient().export_blobs(512);
+  EXPECT_EQ(reads, 512);
+  EXPECT_GE(sent, 4 * kMiB);
+  EXPECT_LE(sent, (4 * kMiB) + (320 * kKiB));
+}
+
 TEST(TileSession, ABlobThatIsNotBackgroundWorkPassesThoseThatAre) {
   EXPECT_TRUE(StalledClient().reads_an_urgent_blob_at_once());
 }

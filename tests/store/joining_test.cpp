@@ -28,9 +28,9 @@ double export_share(const Throttle& throttle, std::uint64_t wanted) {
   return bytes / to_ms(disk.now - began) / 1000 / throttle.mb_per_s;
 }
 
-TEST(Joining, AHardDiskIsReadAMegabyteAtATime) {
-  EXPECT_GT(export_share(kHardDisk, 12), 0.40);
-  EXPECT_GT(export_share(kHardDisk, 8), 0.27);
+TEST(Joining, AHardDiskIsReadMegabytesAtATime) {
+  EXPECT_GT(export_share(kHardDisk, 12), 0.70);
+  EXPECT_GT(export_share(kHardDisk, 8), 0.46);
 }
 
 TEST(Joining, ADiskThatIsBoundByItsBytesReadsNoGaps) {
@@ -47,6 +47,17 @@ TEST(Joining, ASliceWaitsForLittleOfAnExport) {
     disk.drain();
     EXPECT_LT(slice.wait_ms(), most_ms);
   }
+}
+
+TEST(Joining, WhileSlicesComeAnExportsReadsAreShort) {
+  Simulation disk(1, kHardDisk);
+  disk.add({.bytes = kRead, .priority = Priority::slice, .client = 1});
+  add_export(disk, 12);
+  for (int step = 0; step < 20; ++step) {
+    disk.run(100ms);
+    disk.add({.bytes = kRead, .priority = Priority::slice, .client = 1});
+  }
+  EXPECT_EQ(std::ranges::max(disk.runs, {}, &store::Run::bytes).bytes, kMiB);
 }
 
 TEST(Joining, AnExportFromOneHardDiskMakesNoneLookSlow) {
@@ -73,7 +84,7 @@ TEST(Joining, EachJobIsInOneRunOfItsOwnFileAndClient) {
     disk.drain();
     EXPECT_LT(disk.runs.size(), disk.requests.size());
     for (const store::Run& run : disk.runs) {
-      EXPECT_LE(run.bytes, kMiB);
+      EXPECT_LE(run.bytes, run.priority == Priority::bulk ? 4 * kMiB : kMiB);
       for (const Job* job = run.jobs; job != nullptr; job = job->next) {
         EXPECT_TRUE(run.offset <= job->offset && job->offset + job->bytes <= run.offset + run.bytes);
         EXPECT_TRUE(job == run.jobs || (job->kin.first != nullptr && job->kin == run.jobs->kin &&

@@ -18,6 +18,9 @@ def _hashes(dims, seed):
 
 
 def phantom(seed, dims):
+    if seed >= 2**31:
+        period = phantom(0, [min(side, 248) for side in dims])
+        return period[np.ix_(*(np.arange(side) % 248 for side in dims[::-1]))] + np.uint16(seed % 32768)
     z, y, x = np.indices(dims[::-1], np.int32, sparse=True)
     voxels = (_hashes(dims, seed) >> 26).astype(np.int32) + 1200 * ((x + y + z + seed) % 192 < 12)
     for gain, t in (4, x + seed), (3, y + 3 * seed), (2, z + 5 * seed):

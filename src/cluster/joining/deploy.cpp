@@ -165,11 +165,11 @@ Result<> check_folder(const NodeConfig& before, const NodeConfig& config, const 
 
 }  // namespace
 
-Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& seeds) {
+Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& seeds, bool computed_disks) {
   if (seeds.empty() || seeds.size() > kMostSeeds) {
     return fail(Code::invalid, "name the first one to {} nodes with --seed", kMostSeeds);
   }
-  Charter charter = MT_TRY(Charter::make(MT_TRY(parse_seeds(seeds))));
+  Charter charter = MT_TRY(Charter::make(MT_TRY(parse_seeds(seeds)), computed_disks));
   for (const char* file : {"join.json", "admin.json", "viewer.json"}) {
     if (std::error_code error; fs::exists(dir / file, error))
       return fail(Code::conflict, "{} already holds a cluster's credentials, in {}", dir.string(), file);

@@ -11,7 +11,7 @@ namespace microtome::cluster {
 
 // Writes join.json, admin.json, viewer.json and gateway.json. `seeds` are the addresses of the
 // first one to three nodes.
-Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& seeds);
+Result<Charter> init_cluster(const Path& dir, const std::vector<std::string>& seeds, bool computed_disks);
 
 // A setting that is left out stays as the node's folder has it.
 struct JoinOptions {

@@ -24,6 +24,7 @@ struct LocalSettings {
   bool gateway = true;
   std::uint32_t replace_after_s = 30;  // A catalog member that is silent for this long is replaced.
   std::uint32_t racks = 0;             // If not 0, node k is in rack 1 + k mod this.
+  bool computed_disks = false;         // The cluster's id keeps this. See store/computed_files.h.
 };
 
 // A handle on the folder. The processes outlive it, until `down`. Every method is thread-safe.

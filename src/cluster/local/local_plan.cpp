@@ -30,7 +30,7 @@ Result<> check_settings(const LocalSettings& settings) {
 }
 
 Result<LocalPlan> LocalPlan::make(const LocalSettings& settings) {
-  LocalPlan plan{settings, MT_TRY(Charter::make({}))};
+  LocalPlan plan{settings, MT_TRY(Charter::make({}, settings.computed_disks))};
   plan.identity = MT_TRY(access::issue_certificate(plan.charter.authority, {kHost}));
   plan.ports.resize(settings.nodes);
   return plan;

@@ -4,8 +4,6 @@
 #include <bit>
 #include <ranges>
 
-#include "base/dealing.h"
-
 namespace microtome::control {
 namespace {
 
@@ -34,6 +32,7 @@ Copies::Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& 
                ExtentId end)
     : id_(version.id),
       shape_(version.shape),
+      dealing_(catalog::dealing_of(version.layout)),
       first_(first),
       end_(end),
       placement_(version.placement()),
@@ -223,7 +222,7 @@ Copies::DiskCounts Copies::disk_counts(NodeId node, std::uint32_t disks) const {
   DiskCounts all{{0, std::vector<DiskCount>(disks)}, {node, std::vector<DiskCount>(disks)}};
   for (const ExtentId extent : placement_->share({&node, 1}, first_, end_)) {
     const auto count = has(node, extent) ? &DiskCount::kept : &DiskCount::lacked;
-    for (auto& [salt, counts] : all) ++(counts[disk_hash(id_, salt, extent) % disks].*count);
+    for (auto& [salt, counts] : all) ++(counts[dealing_.disk(id_, salt, extent, disks)].*count);
   }
   return all;
 }

@@ -145,6 +145,7 @@ class Copies {
 
   VersionId id_;
   geometry::Shape shape_;
+  Dealing dealing_;
   ExtentId first_;
   ExtentId end_;
   std::shared_ptr<const catalog::Placement> placement_;

@@ -59,7 +59,12 @@ class Store final : public store::Store {
   void read(store::Reads /*reads*/) override { MT_CHECK(false); }
   Result<std::unique_ptr<store::ReadPort>> open_port() override { return fail(Code::internal, "unused"); }
   void hurry(VersionId /*version*/, std::span<const ExtentId> /*extents*/) override { MT_CHECK(false); }
-  Result<std::unique_ptr<store::Writer>> write(VersionId /*version*/, std::size_t /*nodes*/) override {
+  Result<> plant(VersionId /*version*/, const store::Arrangement& /*arrangement*/,
+                 std::span<const store::ComputedBlob> /*blobs*/) override {
+    return fail(Code::invalid, "the simulator has no computed disks");
+  }
+  Result<std::unique_ptr<store::Writer>> write(VersionId /*version*/,
+                                               const store::Arrangement& /*arrangement*/) override {
     return unused();
   }
   Result<> remove_note(const std::string& /*key*/) override { return unused(); }
