@@ -83,6 +83,7 @@ A megabyte for each seek gives 41% only if every run is full and has no gap. Thr
 
 The first two need a writer that knows which copies are first, and sorts some megabytes for each disk. That needs no new format, since an index lists its records in any order. It was not built.
 Nor do neighbouring extents share a disk yet. A layout names a lost disk's extents by the rule that deals them, so another rule needs a new format level. It would help patches most, and an export little.
+Both were [built later](laying-out-for-long-reads.md).
 
 ## Heavy readers
 
