@@ -29,7 +29,7 @@ We chose that bound without timing the decoder: scattering is a scalar loop, and
 
 Noisy 8-bit voxels were stored at 2.5 times their bytes, and we had not known why. No byte is unexplained: 2 copies × 1.10 for the overlap × up to 1.14 for the levels × 1.06 for the word code is up to 2.66.
 The levels are averages, so they code better. Only the last factor is waste. Format 3 stores the voxels as they are where the code would be longer, so no blob exceeds its voxels by over 5 bytes.
-That gains 6% at full resolution. The rest is the price of the copies, the levels and cutting from one extent.
+Random bytes of 400³ went from 2.65 times their size to 2.49. The rest is the price of the copies, the levels and cutting from one extent.
 
 ## Old readers
 

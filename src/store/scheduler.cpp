@@ -61,8 +61,9 @@ double Scheduler::Disk::depth() const {
 
 bool Scheduler::Disk::viewed(Time now) const { return now - last_slice <= kSlicesLinger; }
 
+// A disk that lags behind flash is sick. Among hard disks, it may only be the first to have made wide runs.
 bool Scheduler::Disk::seeks(Time now) const {
-  return service_ms > kSeekMs && !lagging && now >= narrow_until;
+  return service_ms > kSeekMs && (!lagging || usual_ms > kSeekMs) && now >= narrow_until;
 }
 
 Lane* Scheduler::Disk::next_lane(Time now) {
