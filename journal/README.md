@@ -51,7 +51,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Reducing slabs](slab-reduction.md)
 - [Coding tiles](tile-coding.md)
 - [Coding blobs](blob-coding.md)
-- [Blobs of thin scans: a design](thin-blobs.md)
+- [Blobs of thin scans](thin-blobs.md)
 - [Which axes a level halves](level-axes.md)
 - [Default pictures](default-pictures.md)
 - [Fresh memory is slower than the disks](fresh-memory.md)
@@ -95,6 +95,8 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [One I/O thread on io_uring](disk-io.md)
 - [Reading from the event loop](reading-from-the-loop.md)
 - [Reading in flat batches, and joining neighbours](flat-and-joined-reads.md)
+- [Laying out a scan for long reads](laying-out-for-long-reads.md)
+- [Disks that compute their blobs](computed-disks.md)
 - [Telling a slow disk from a busy one](disk-scheduler.md)
 - [A disk that hangs](hung-disks.md)
 - [Whose disk it is, and what a failure proves](whose-disk.md)

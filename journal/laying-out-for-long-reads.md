@@ -49,8 +49,9 @@ A disk that had been fast and then began to seek was judged to be bound by its b
 | Cold oblique slice, s | 0.35 to 0.41 | 0.21 to 0.22 | 1.31 to 1.35 | 0.66 to 0.77 |
 | MIP, s | 1.35 to 1.42 | 0.76 | 12.3 to 12.6 | 6.0 to 6.1 |
 
-**The aim of 40% is missed there.** The gaps are gone, but a read averages 0.7 MB, against 1.2 MB in the best row above. We did not find why the two differ. The reads are short because
-the client's ten blocks each bring about half a megabyte for a disk. A read-ahead in the store would not depend on the client's window, and is the next thing to try. The small scan also pays for the command's start.
+**The aim of 40% is missed there.** The gaps are gone, but a read averages 0.7 MB, against 1.2 MB in the best row above. Only a node's first export is so slow: with these sources, two clusters gave 30, 38 and 37%, and 30, 41 and 40%.
+We think that the first disk to make wide runs then seems to lag behind its neighbour, and so loses them. A disk among others that seek now keeps them, but **that change has not been timed**.
+Reads are also short because the client's ten blocks each bring about half a megabyte for a disk. A read-ahead in the store would not depend on the client's window, and is the next thing to try. The small scan also pays for the command's start.
 
 ## Neighbours on one disk
 
