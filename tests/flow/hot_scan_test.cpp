@@ -64,11 +64,11 @@ TEST(HotScan, OnOnePlaneOfAHalfBusyClusterKeepsP99UnderASecond) {
 // Fast links would bear this crowd, so only its waits can show that it must be spread. How much has been
 // dealt by its second slice varies sixfold with the seed. Nothing is, if an ask that still waits does not
 // count.
-TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
+std::size_t dealt_to_a_small_crowd_that_settles(bool whole_cubes) {
   std::size_t dealt = 0;
   for (std::uint64_t seed = 5; seed <= 10; ++seed) {
     SiteOptions options = small_site(seed, 1900ms);
-    options.whole_cubes = false;
+    options.whole_cubes = whole_cubes;
     options.width = 640;
     options.coarseness = 2;
     options.node_bytes_per_s = 20e6;
@@ -80,7 +80,15 @@ TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
     expect_no_errors(site);
     EXPECT_LT(site.wait_ms(0.99, true, 1400ms, 1900ms), 100) << seed;
   }
-  EXPECT_GT(dealt, 9540);
+  return dealt;
+}
+
+TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
+  EXPECT_GT(dealt_to_a_small_crowd_that_settles(false), 9540);
+}
+
+TEST(HotScan, ASmallCrowdOnSlowLinksSettlesOnWholeCubesToo) {
+  EXPECT_GT(dealt_to_a_small_crowd_that_settles(true), 0);
 }
 
 TEST(HotScan, LosingAHolderOrACachingNodeCostsOnlyAMoment) {
@@ -125,10 +133,10 @@ TEST(HotScan, CachedCopiesDoNotStandInForLostHolders) {
 }
 
 TEST(HotScan, HoldersServeItWhenLoansAreLostOrDamaged) {
-  for (const bool lost : {false, true}) {
+  for (const auto& [lost, whole] : {std::pair{false, false}, {false, true}, {true, false}, {true, true}}) {
     SiteOptions options = small_site(5, 1400ms);
     options.viewers = 16;
-    options.whole_cubes = !lost;
+    options.whole_cubes = whole;
     SimSite site(options);
     lost ? site.cut_nodes_apart() : site.damage_loans(2);
     site.run_until(4s);
