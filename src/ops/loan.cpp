@@ -69,7 +69,6 @@ LoanJob::LoanJob(Terms terms, Lenders lenders, OnBlob on_blob)
   parameters.put(terms.version);
   parameters.put(terms.type);
   order = {kName, std::string(text_of(parameters.view())), std::move(lenders.scan), lenders.nonce};
-  order.needs = kSince;
   answer_cost = geometry::extent_bytes(terms.type);
   salvages = true;                          // So no other node than the holders is searched.
   pacer = std::make_shared<flow::Pacer>();  // A loan relieves a busy holder, so it must not rest for one.

@@ -28,7 +28,6 @@ struct Lenders {
 class LoanJob : public flow::Job {
  public:
   static constexpr const char* kName = "loan";
-  static constexpr wire::Revision kSince = 2;
 
   struct Terms {
     VersionId version = 0;

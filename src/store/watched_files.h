@@ -72,7 +72,8 @@ class WatchedFiles final : public FileSystem {
   // The outcome of `call` for each item.
   template <class Item, class Call>
   std::vector<std::invoke_result_t<Call, const Item&>> watch_each(const Path& path,
-                                                                  std::span<const Item> items, const Call& call);
+                                                                  std::span<const Item> items,
+                                                                  const Call& call);
 
   FileSystem& files_;
   Pool& workers_;

@@ -10,7 +10,6 @@
 namespace microtome::wire {
 
 inline constexpr std::string_view kRecall = "recall";
-inline constexpr Revision kRecallSince = 4;
 
 inline bool is_long(const Order& order) { return order.parameters.size() > 2 * kKiB; }
 
