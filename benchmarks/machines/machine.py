@@ -100,7 +100,8 @@ def sample_writes(pid: int, zero: int, seconds: int) -> list[int]:
         for second in range(seconds + 1):
             sleep_until(zero + second)
             counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
-            totals.append(int(counters["wchar"]) // 1000)
+            # The first lacks what goes through io_uring, and the second what goes to tmpfs.
+            totals.append(max(int(counters["wchar"]), int(counters["write_bytes"])) // 1000)
     return [after - before for before, after in itertools.pairwise(totals)]
 
 
