@@ -4,14 +4,16 @@ import collections
 import gzip
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 import numpy as np
+import protocol
 import pytest
 from conftest import freeze, wait_until
 from scans import exported
@@ -74,13 +76,10 @@ def pending_ingests(cluster):
     return status["pending_ingests"] if status["catalog"] == "ok" else None
 
 
-def stored_bytes(cluster, node):
-    total = 0
-    for folder in ("drafts", "segments"):
-        for path in cluster.node_dir(node).glob(f"disk-*/{folder}/*"):
-            with suppress(FileNotFoundError):
-                total += path.stat().st_size
-    return total
+def received_bytes(cluster, node):
+    """A node holds back the latest, to write them in order."""
+    text = protocol.call(cluster, node, "node.metrics", {})["text"]
+    return sum(map(int, re.findall(r"^microtome_ingested_bytes_total (\d+)$", text, re.MULTILINE)))
 
 
 def drafts(cluster, name):
@@ -161,7 +160,7 @@ def test_a_restart_of_every_node_is_outlived_if_the_source_can_be_read_again(sta
     with mt.connect(cluster.dir) as client, ThreadPoolExecutor() as pool:
         ingest = pool.submit(client.ingest, "a", Planes(restarted.wait), fingerprint=fingerprint)
         try:
-            wait_until(lambda: sum(stored_bytes(cluster, node) for node in range(3)) > 6e6, 120)
+            wait_until(lambda: sum(received_bytes(cluster, node) for node in range(3)) > 6e6, 120)
             cluster.kill_all()
             cluster.up()
         finally:

@@ -105,12 +105,16 @@ def test_lists_pages_and_odd_names(cluster, gateway, tmp_path):
     assert gateway.slice(names[0], **LAYER).status == 200
 
 
-def test_the_description_matches_the_api(cluster, gateway):
+def test_the_description_matches_the_api(cluster, gateway, tmp_path):
     cluster("ingest", "phantom:1", "--name", "stack", "--dims", "300,300,4")  # It has `halved_axes`.
+    cluster("ingest", "phantom:1", "--name", "atlas", "--dims", "8,8,8")
+    (tmp_path / "table.txt").write_text("1 liver 200 90 60 0\n")
+    cluster("set", "atlas", "--labels", "--label-table", tmp_path / "table.txt")
     api = json.loads(gateway.get("/openapi.json").body)
-    assert set(api["components"]["schemas"]["Scan"]["properties"]) == set(
-        json.loads(gateway.get("/v1/scans/stack").body)
-    )
+    described = {
+        key for name in ("stack", "atlas") for key in json.loads(gateway.get(f"/v1/scans/{name}").body)
+    }
+    assert set(api["components"]["schemas"]["Scan"]["properties"]) == described
     for path, item in api["paths"].items():
         target = path.format(name="phantom", version=1)
         box = "?version=1&size=1,1,1"
