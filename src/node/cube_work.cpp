@@ -18,6 +18,7 @@ Result<std::unique_ptr<CubeWork>> CubeWork::list(std::shared_ptr<const ops::Cube
   work->waiting_.reserve(names.size());
   for (const ExtentId name : names | std::views::reverse) {
     Cube& cube = work->waiting_.emplace_back(name, MT_TRY(work->leaf_->extents_of(name)));
+    if (cube.extents.capacity() > 4 * cube.extents.size()) cube.extents.shrink_to_fit();
     listed.insert(listed.end(), cube.extents.begin(), cube.extents.end());
     work->todo_ += cube.extents.size();
     // A client only estimates them.
@@ -69,26 +70,28 @@ bool CubeWork::has_answer(Time now) const {
   return std::ranges::any_of(open_, [&](const Cube& cube) { return cube.has_answer(now); });
 }
 
-geometry::Work CubeWork::cut(Cube& cube, Bytes& out) {
+// Of the last `count` extents that are pinned.
+geometry::Work CubeWork::cut(Cube& cube, std::size_t count, Bytes& out) {
+  const std::span given = std::span(cube.pinned).last(count);
+  const bool last = cube.complete() && cube.refusal == 0 && count == cube.pinned.size();
   const std::size_t start = out.size();
   out.put(wire::Answer{});
-  out.put(
-      wire::PieceHead{static_cast<std::uint16_t>(cube.extents.size()), cube.complete() && cube.refusal == 0});
+  out.put(wire::PieceHead{static_cast<std::uint16_t>(cube.extents.size()), last});
   const Result<geometry::Work> work =
-      leaf_->cut(cube.name, cube.pinned, cube.begun ? std::span<const ExtentId>() : cube.extents, out);
+      leaf_->cut(cube.name, given, cube.begun ? std::span<const ExtentId>() : cube.extents, out);
   out.patch(start,
             wire::Answer{cube.name, static_cast<std::uint32_t>(out.size() - start - sizeof(wire::Answer))});
   if (!work) {
     out.resize(start);
     cube.refusal = wire::Answer::kMissing;
   }
-  extents_.unpin(cube.pinned);
-  cube.pinned.clear();
+  extents_.unpin(given);
+  cube.pinned.resize(cube.pinned.size() - count);
   cube.begun = true;
   return work.value_or(0);
 }
 
-CubeWork::Made CubeWork::answer(Time now, geometry::Allowance allowance, Bytes& out) {
+CubeWork::Made CubeWork::answer(Time now, geometry::Allowance allowance, std::size_t most, Bytes& out) {
   Made made;
   const std::size_t start = out.size();
   auto kept = open_.begin();
@@ -97,11 +100,12 @@ CubeWork::Made CubeWork::answer(Time now, geometry::Allowance allowance, Bytes& 
         out.size() == start || (made.progress.work < allowance.work && out.size() - start < allowance.bytes);
     const bool answers = allowed && cube.has_answer(now);
     if (answers && (!cube.pinned.empty() || cube.refusal == 0)) {
+      const std::size_t count = std::min(most, cube.pinned.size());
       ++made.pieces;
-      made.progress.tiles += cube.pinned.size();
-      made.progress.work += cut(cube, out);
+      made.progress.tiles += count;
+      made.progress.work += cut(cube, count, out);
     }
-    if (answers && cube.complete()) {
+    if (answers && cube.complete() && cube.pinned.empty()) {
       if (cube.refusal != 0) out.put(wire::Answer{cube.name, cube.refusal});
       made.declined |= cube.refusal != 0;
       ++made.ended;

@@ -41,13 +41,13 @@ class CubeWork {
   void look_up(std::size_t wanted, Time now, LookUp start);
   void arrive(const Arrival& arrival, Time now);
   [[nodiscard]] bool has_answer(Time now) const;
-  // Appends what `has_answer` has found, until the allowance is spent.
-  Made answer(Time now, geometry::Allowance allowance, Bytes& out);
+  // Appends what `has_answer` has found, until the allowance is spent. No piece has over `most` extents.
+  Made answer(Time now, geometry::Allowance allowance, std::size_t most, Bytes& out);
   // Unpins everything. It will be looked up again.
   void let_go();
 
-  // Extents that have yet to be looked up.
-  [[nodiscard]] std::size_t todo() const { return todo_; }
+  // Extents and cubes that have yet to be looked up. A cube may need no extent.
+  [[nodiscard]] std::size_t todo() const { return todo_ + waiting_.size(); }
   // When the first pin will have lingered for long enough.
   [[nodiscard]] std::optional<Time> due_at() const;
 
@@ -66,7 +66,7 @@ class CubeWork {
     [[nodiscard]] bool has_answer(Time now) const { return complete() || (!pinned.empty() && now >= due_at); }
   };
 
-  geometry::Work cut(Cube& cube, Bytes& out);
+  geometry::Work cut(Cube& cube, std::size_t count, Bytes& out);
 
   std::shared_ptr<const ops::CubeLeaf> leaf_;
   Extents& extents_;

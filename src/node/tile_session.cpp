@@ -63,8 +63,9 @@ Meters& meters() {
   return all;
 }
 
-// A stalled client keeps its last turn's bytes, so turns and frames shrink once many have stalled.
-std::size_t shrunk(std::size_t amount) { return meters().unsent > kMuchUnsent ? amount / 4 : amount; }
+// A stalled client keeps its last turn's bytes, so turns, frames and pieces shrink once many have stalled.
+bool many_have_stalled() { return meters().unsent > kMuchUnsent; }
+std::size_t shrunk(std::size_t amount) { return many_have_stalled() ? amount / 4 : amount; }
 
 std::uint64_t next_client() {
   static std::atomic<std::uint64_t> count = 0;
@@ -475,11 +476,12 @@ Work TileSession::run_cubes(Task& task, Work allowance) {
   if (room_to_send() == 0) return 0;
   task.cubes->look_up((allowance + task.work - 1) / task.work, now,
                       [&](auto& todo, auto& pinned) { return look_up(task, todo, pinned, todo.size()); });
+  const std::size_t most = many_have_stalled() ? (kFrameWork + task.work - 1) / task.work : SIZE_MAX;
   Work done = 0;
   while (done < allowance && room_to_send() > 0 && task.cubes->has_answer(now)) {
     CubeWork::Made made;
     const geometry::Allowance left{std::min(allowance - done, shrunk(kFrameWork)), room_to_send()};
-    answer(task, [&] { return (made = task.cubes->answer(now, left, out_)).ended; });
+    answer(task, [&] { return (made = task.cubes->answer(now, left, most, out_)).ended; });
     urgent_ = urgent_ || made.declined;
     done += std::max(made.progress.work, std::max(made.progress.tiles, made.ended) * kLeastWork);
     meters().tiles += static_cast<std::int64_t>(made.progress.tiles);
