@@ -115,14 +115,23 @@ TEST(Hedging, SeveralSlowNodesAreAwaitedNoLongerThanOne) {
   EXPECT_LT(to_ms(record->ended - record->started), 30);
 }
 
-TEST(Hedging, ASliceThatAPersonGetsQuicklyAnywayCostsNoSecondReads) {
+std::size_t second_reads_of_a_quick_job(bool watched) {
   const auto cluster = warm_cluster(24);
-  cluster->prepare = [](Job& job) { job.watched = true; };
+  cluster->prepare = [=](Job& job) { job.watched = watched; };
   cluster->nodes[3].turn_wait = 16ms;
   const auto record = cluster->start(0, 600).second;
   cluster->run_for(1s);
   expect_whole(*record);
-  EXPECT_EQ(record->stats.moved_extents, 0);
+  return record->stats.moved_extents;
+}
+
+TEST(Hedging, ASliceThatAPersonGetsQuicklyAnywayCostsNoSecondReads) {
+  EXPECT_EQ(second_reads_of_a_quick_job(true), 0);
+}
+
+TEST(KnownIssues, AJobThatEndsQuicklyAnywayCostsNoSecondReads) {
+  const std::size_t second_reads = second_reads_of_a_quick_job(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_reads, 0), "second_reads");
 }
 
 }  // namespace
