@@ -231,6 +231,7 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [The features of 0.8.0 beside the old ones](runs/new-features-beside-old-ones.md)
 - [Cubes, narrow scans, URLs, labels, DICOMweb and sign-on beside the old features](runs/the-second-days-features-beside-old-ones.md)
 - [A review of the tests that 0.8.0 changed](runs/a-review-of-changed-tests.md)
+- [A check of cubes, and of the tests that changed with them](runs/a-check-of-cubes.md)
 - [What 0.8 costs on one machine](runs/what-0-8-costs-on-one-machine.md)
 - [The last check of 0.7.2](runs/the-last-check-of-0-7-2.md)
 - [Final timings on one machine](runs/final-timings.md)

@@ -40,6 +40,7 @@ import tokens  # noqa: E402
 import versions  # noqa: E402
 from archives import Archives  # noqa: E402
 from conftest import wait_until  # noqa: E402
+from cubes import CubeWorkload  # noqa: E402
 from faults import Faults  # noqa: E402
 from holders import Holders  # noqa: E402
 from outages import Outages  # noqa: E402
@@ -52,7 +53,7 @@ CACHE_MB = 16  # Far less than the scans, so that most slices read a disk.
 
 
 def stalled_clients_fit_in_memory(staller):
-    for name, operation in {"slices": "slice", "boxes": "fetch"}.items():
+    for name, operation in {"slices": "slice", "boxes": "fetch", "cubes": "cubes"}.items():
         peak = staller.peak_mb(operation)
         print(f"     400 clients stalled on {name}: the node's peak is {peak:.0f} MB")
         if peak > CACHE_MB + 256:
@@ -177,7 +178,8 @@ def check_all(cluster, options):
         passed += [judge(check, cluster) for check in tokens.ALL]
     if options.quiet_machine:
         passed.append(judge(stalled_clients_do_not_slow_others, staller))
-    workload = Workload(cluster, options.seed)
+    kind = functools.partial(CubeWorkload, earlier=options.earlier) if options.cubes else Workload
+    workload = kind(cluster, options.seed)
     kind = Overlaps if options.overlaps else versions.Splits if options.splits else Faults
     kind = Outages if options.outages else kind
     faults = kind(cluster, workload, staller, random.Random(options.seed))
@@ -215,6 +217,8 @@ def check_all(cluster, options):
     passed += [judge(check, record) for check in checks.ALL + versions.ALL]
     if options.stats:
         passed += [judge(check, record) for check in measures.ALL]
+    if options.cubes:
+        passed.append(judge(workload.slices_came_in_pieces))
     if surge:
         passed.append(judge(surge.the_surge_made_a_crowd))
     if options.plant:
@@ -259,6 +263,8 @@ def main():
     parser.add_argument("--lone-node", action="store_true", help="first leave a node alone for over 30 s")
     parser.add_argument("--crowd", action="store_true", help="first take a gateway past each of its limits")
     parser.add_argument("--textures", action="store_true", help="first cut every type and texture of scan")
+    parser.add_argument("--cubes", action="store_true", help="use scans that are large enough to have cubes")
+    parser.add_argument("--earlier", help="with --cubes: the program of 0.7.2, to store some scans striped")
     options = parser.parse_args()
     subprocess.Popen = spawning.Popen
     take_a_share_of_the_cores()

@@ -25,9 +25,11 @@ class Staller:
 
     def ask(self, operation, job, extents=400):
         plane = {"origin": (0, 0, 9.5), "u": (0.25, 0, 0), "v": (0, 0.25, 0), "size": (2480, 2480)}
-        return protocol.ask(
-            job, operation, self.NAME, self.record["nonce"], self.scan.info, plane, range(extents)
-        )
+        names = range(extents)
+        if operation == "cubes":  # Magnified until a piece is nearly as large as one may be.
+            plane |= {"u": (0.18, 0, 0), "v": (0, 0.18, 0), "size": (3400, 3400), "division": (3, 1)}
+            names = [protocol.CUBE_BIT | x + 20 * y for y in range(0, 20, 3) for x in range(0, 20, 3)]
+        return protocol.ask(job, operation, self.NAME, self.record["nonce"], self.scan.info, plane, names)
 
     @contextlib.contextmanager
     def stalling(self, clients, operation, nodes):

@@ -52,6 +52,8 @@ def for_web(plane):
 class Workload:
     """An operation is `fresh` if it reads the catalog, and so must show the newest version."""
 
+    USUAL_DIMS, SIDES = (125, 94, 99), (65, 130)
+
     def __init__(self, cluster, seed):
         self.cluster, self.seed = cluster, seed
         self.gateway = Gateway.of(cluster)
@@ -130,10 +132,10 @@ class Workload:
             if outcome["status"] == "ok":
                 entry |= {"version": versions[name]} if name in versions else {"status": "not_found"}
 
-    def ingest(self, name, rng, replace=True, kill_after=None, client=None, **fields):
+    def ingest(self, name, rng, replace=True, kill_after=None, client=None, program=None, **fields):
         usual = name in NAMES and rng.random() < 0.8  # Then only the voxels tell versions apart.
         kind = name if usual else rng.choice(NAMES)
-        dims = (125, 94, 99) if usual else tuple(rng.randint(65, 130) for _ in range(3))
+        dims = self.USUAL_DIMS if usual else tuple(rng.randint(*self.SIDES) for _ in range(3))
         content = (rng.getrandbits(48), kind, dims, rng.choice(model.TEXTURES))
         data, path = model.voxels(*content), self.scratch()
         data.tofile(path)
@@ -144,7 +146,8 @@ class Workload:
             else:
                 options = ["--name", name, "--dims", text(list(dims)), "--type", kind]
                 options += ["--replace"] * replace
-                entry["version"] = self.command("ingest", path, *options, kill_after=kill_after)["version"]
+                answer = self.command("ingest", path, *options, kill_after=kill_after, program=program)
+                entry["version"] = answer["version"]
         path.unlink()
         return entry
 

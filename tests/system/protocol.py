@@ -12,6 +12,7 @@ HELLO, REFUSED, PONG, CALL, REPLY, ASK, ANSWERS = 0, 1, 3, 4, 5, 7, 9
 MUST_ANSWER = 1
 CALLS_ONLY = b"\4"
 ANY_NODE = 0xFFFFFFFF
+CUBE_BIT = 1 << 30
 TYPES = ("uint8", "int16", "uint16", "float32")
 
 
@@ -70,10 +71,10 @@ def record_of(cluster, name, node=0):
 
 
 def ask(number, operation, name, nonce, info, plane, extents):
-    """`operation` is "slice" or "fetch", and `info` is a scan's, from the Python package."""
-    parameters = b""
-    if operation == "slice":
-        parameters = struct.pack("<3IBI", *info.dims, TYPES.index(info.type), info.levels)
+    """`operation` is "slice", "cubes" or "fetch", and `info` is a scan's, from the Python package."""
+    parameters = bytes(plane["division"]) if operation == "cubes" else b""
+    if operation in ("slice", "cubes"):
+        parameters += struct.pack("<3IBI", *info.dims, TYPES.index(info.type), info.levels)
         parameters += struct.pack("<9dII", *plane["origin"], *plane["u"], *plane["v"], *plane["size"])
         parameters += struct.pack("<BdiBI4d?", 0, 0, 0, 0, 1, 0, 0, 0, 0, False)  # Linear, with no slab.
     order = counted(operation) + counted(parameters) + counted(name) + struct.pack("<QH", nonce, 0)
