@@ -47,10 +47,13 @@ The runs began with six nodes and caches of 16 MB, on four shared cores of a mac
 |---|---|---|---|---|---|
 | `--cubes --earlier … --tls --seed 1`, before the fixes | 24 | 42,938 | 131,358 | 1.81 s, of 67 | 7 |
 | The same with `--seed 2` and narrow scans (`MICROTOME_SPREAD_MB=8`), after them | 22 | 41,525 | 121,694 | 1.99 s, of 160 | 5 |
+| The usual small scans, narrow, with `--seed 3` and no TLS | 19 | 22,268 | Not counted | Under 2 s | 0 |
 
 No acknowledged scan was lost, no version went back, and the cluster healed after every fault. The first run also failed the check of the audit log, because the new workload named the wrong token for six ingests. That is corrected.
+`bench`'s chaos also kept every promise that it tested, with TLS, 25 faults, disk faults and 24 scans of up to 422³. Its 9,477 slices were exact, and its pieces were not counted.
 The fifth promise, on the others' p99, cannot be judged on so busy a machine, and was not.
 
-**Both runs failed `unavailable_comes_within_2_s`.** All twelve were opens, which took 2.0 to 3.2 s, and all came in one kind of fault: an old catalog with three nodes away.
+**The first two runs failed `unavailable_comes_within_2_s`.** All twelve were opens, which took 2.0 to 3.2 s, and all came in one kind of fault: an old catalog with three nodes away.
 In the second run it was not a stall of the machine. Slices took about 10 ms meanwhile, and the five opens ended together, a few seconds after the missing nodes were started.
-That fits the rule that [a catalog whose members are voting is busy](../../docs/protocol.md#busy-or-far-is-not-dead), but it was not traced, and 0.7.2 was not tried.
+That fits the rule that [a catalog whose members are voting is busy](../../docs/protocol.md#busy-or-far-is-not-dead), but it was not traced, and there is no comparison with 0.7.2.
+Five more of that fault alone, on small scans at a load of about 85, gave no late open. So load may lengthen the vote.
