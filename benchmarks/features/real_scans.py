@@ -27,11 +27,11 @@ SIDE = 1024
 TURNS = 7
 
 
-def volumes(client: microtome.Client) -> Iterator[tuple[str, Any]]:
+def volumes(client: microtome.Client, ct_folder: Path) -> Iterator[tuple[str, Any]]:
     def read(path: Path) -> Any:
         return client.ingest(path.name, path)[:, :, :]
 
-    ct = read(Path(sys.argv[2]))
+    ct = read(ct_folder)
     yield "CT", np.pad(ct, [(0, max(0, 320 - len(ct))), (0, 0), (0, 0)], "reflect").astype("i2")
     yield "MR", read(TEMPLATES / "ch2better.nii.gz")
     monkey = read(TEMPLATES / "inia19-t1-brain.nii.gz")
@@ -94,7 +94,7 @@ def main() -> None:
     with new_cluster() as cluster, ExitStack() as stack, microtome.connect(cluster.dir) as client:
         pids = [cluster.pid(node) for node in range(cluster.nodes)]
         out = cluster.dir / "out.raw"
-        for name, volume in volumes(client):
+        for name, volume in volumes(client, Path(sys.argv[2])):
             scan = client.ingest(SCAN, volume, replace=True, metadata="drop")
             ways = [way(cluster, stack) for way in WAYS]
             for kind, asked in images(np.array(volume.shape[2::-1])):
