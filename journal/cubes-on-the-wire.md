@@ -46,3 +46,6 @@ Having the nodes list both planes would have cost them about 1.3.
 
 On [sixty machines](runs/cubes-on-sixty-machines.md), cubes by themselves took the client from 13.4 ms to 11 and the nodes from 40 to 39. With whole second copies too, those were 8.5 and 35.
 In a profile on one machine, tokens, routes and settling are now under 0.3 ms of the client's 4.6. The rest is decoding, the cipher and copies from the socket.
+
+On [one machine without AVX-512](runs/cubes-on-one-machine.md), against 0.7.2, the median wait fell from 13.9 ms to 10.2, and the client's CPU from 11.3 to 7.6. The nodes' rose from 37 to 42, so the total did not fall.
+In overload, 11% fewer slices were on time, and each took six times the disk reads. Some small images got slower too. The targets for CPU and capacity were missed there.

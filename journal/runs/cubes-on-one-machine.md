@@ -79,7 +79,7 @@ Eight scans ran at once, each on four cores and in its own network namespace. Th
 **The `float32`, `uint32`, colour and large scans gave no figures.** They had printed no table when their 140 s ran out.
 
 The turns are noisy: a ratio often moves by 0.3 between them. With 60 images, several would be slower in all three turns by chance.
-The clearest loss is nearest sampling at 1:1, with 1.3 to 1.5 times the CPU on both CTs and the 8-bit MR, or under 1 ms more. A CT magnified 16 times took 1.1.
+The 8-bit MR took 1.14 times the CPU over all of its images. The clearest loss is nearest sampling at 1:1, with 1.3 to 1.5 times the CPU on both CTs and the 8-bit MR, or under 1 ms more. A CT magnified 16 times took 1.1.
 
 The first table has the geometric mean of new over old. In the second, a cell has 0.7.2's median and then each turn's ratio. CPU is of the nodes and the Python client, and bytes are all that crossed loopback.
 
@@ -137,3 +137,18 @@ The first table has the geometric mean of new over old. In the second, a cell ha
 | 8-bit MR | 1:4 | 1.3: 0.92 1.41 1.37 | 0.8: 0.97 1.07 1.46 | 6.3: 0.81 0.80 0.88 | 78.1: 0.88 1.05 1.16 | 9: 0.82 |
 | 8-bit MR | Two rows | 0.9: 0.89 1.83 0.87 | 0.6: 0.82 1.71 0.96 | 5.5: 0.70 1.14 0.73 | 67.1: 1.07 1.09 1.13 | 2: 1.24 |
 | 8-bit MR | Three columns | 0.8: 1.02 1.27 1.68 | 0.6: 1.04 1.31 1.67 | 5.7: 0.80 0.80 1.01 | 71.9: 1.00 1.02 1.08 | 2: 1.01 |
+| 16-bit MR | Axial | 3.3: 0.77 0.71 0.93 | 2.7: 0.63 0.64 1.03 | 9.8: 0.57 0.60 0.80 | 91.1: 0.91 0.88 0.89 | 329: 1.00 |
+| 16-bit MR | Axial max of 33 | 21.2: 1.00 0.79 0.94 | 15.7: 1.00 0.75 0.88 | 19.7: 1.13 0.83 0.89 | 104.0: 0.82 1.15 0.98 | 1006: 1.00 |
+| 16-bit MR | Axial mean of 33 | 28.8: 0.87 0.83 1.19 | 21.2: 0.86 0.79 1.26 | 24.8: 1.03 0.92 1.10 | 103.4: 1.00 0.95 1.11 | 1020: 1.00 |
+| 16-bit MR | Oblique | 4.8: 1.11 1.10 0.93 | 2.6: 1.10 1.30 0.90 | 7.8: 1.02 0.95 0.92 | 87.3: 0.87 1.00 1.03 | 338: 1.00 |
+| 16-bit MR | Oblique max of 33 | 62.1: 0.80 1.21 1.39 | 47.3: 0.76 1.23 1.52 | 59.7: 0.94 0.94 0.77 | 127.2: 1.16 1.18 1.14 | 860: 1.00 |
+| 16-bit MR | Oblique mean of 33 | 66.2: 1.06 1.33 1.18 | 56.9: 1.06 1.35 1.23 | 55.0: 1.04 1.08 1.23 | 150.9: 0.91 1.06 0.92 | 944: 1.00 |
+| 16-bit MR | Sagittal | 2.3: 1.10 1.25 1.16 | 1.5: 0.95 1.37 1.07 | 8.0: 0.76 0.94 0.75 | 88.4: 0.94 0.88 0.95 | 228: 1.00 |
+| 16-bit MR | Level 1, 128² | 1.0: 0.95 1.02 1.20 | 0.7: 0.99 1.10 1.23 | 6.3: 0.64 0.77 1.01 | 81.1: 0.96 0.87 1.06 | 10: 1.00 |
+| 16-bit MR | Curved | 5.3: 1.00 1.01 1.18 | 3.2: 0.91 1.02 1.13 | 8.5: 0.79 0.82 0.93 | 88.6: 0.94 0.97 0.94 | 372: 1.00 |
+| 16-bit MR | 1:1 | 1.6: 0.62 0.88 1.18 | 1.0: 0.66 0.99 1.08 | 6.4: 0.63 0.88 0.80 | 85.2: 0.98 0.92 0.89 | 21: 1.00 |
+| 16-bit MR | 1:1, nearest | 1.5: 1.04 0.61 0.79 | 1.1: 0.76 0.59 0.75 | 7.3: 0.59 0.58 0.66 | 82.2: 0.94 0.91 0.92 | 22: 1.00 |
+| 16-bit MR | 16:1 | 4.5: 0.95 0.98 0.86 | 3.9: 0.81 0.95 0.86 | 7.8: 0.71 0.76 0.77 | 91.6: 0.90 0.90 0.81 | 301: 1.00 |
+| 16-bit MR | 1:4 | 1.4: 0.74 0.95 0.81 | 1.1: 0.72 0.84 0.76 | 7.1: 0.62 0.91 0.62 | 86.7: 0.89 1.06 0.97 | 5: 1.01 |
+| 16-bit MR | Two rows | 0.9: 0.93 1.22 0.60 | 0.6: 0.94 1.24 0.60 | 7.5: 1.07 0.68 0.45 | 77.7: 1.07 0.89 1.05 | 2: 1.01 |
+| 16-bit MR | Three columns | 0.9: 1.07 0.91 1.14 | 0.7: 1.15 0.90 1.34 | 6.6: 0.80 0.65 0.56 | 78.8: 0.99 0.92 1.07 | 3: 1.01 |
