@@ -1,6 +1,6 @@
 # The next data path
 
-This is a design, written before it is built. Only [pieces](pieces.md), [flat reads](flat-and-joined-reads.md) and [the shared lag](keeping-away-from-slow-nodes.md) exist.
+This is a design, written before it was built. [Cubes on the wire](cubes-on-the-wire.md) and [whole second copies](whole-cubes.md) came of it. [Stand-ins lost their trials](stand-ins.md), so deals and loans stay.
 
 ## The problem
 
