@@ -9,7 +9,7 @@ Sixty storage machines are the fewest that have four cells and several slow host
 ## Method
 
 `benchmarks/machines` ran on 60 storage machines of 4 cores with AVX-512, 50 client machines and a scanner, with TLS. The 250 GB of scans were stored twice, by a client of 0.7.2 in stripes and by 27d5a03e whole,
-and each run's trace named one set. A first try with 450 GB filled the disks. All nodes ran 27d5a03e, so the rows of older clients lack only what changed in the nodes' reads.
+and each run's trace named one set. A first try with 450 GB filled some disks, probably by [a mistake](a-repair-on-sixty-machines.md#a-mistake) in our steps. All nodes ran 27d5a03e, so the rows of older clients lack only what changed in the nodes' reads.
 The hosts were busy: 18 to 36% of the storage machines lost over 30% of each second. Every run is void as an absolute figure, and starved client machines are left out. No slice was wrong.
 
 ## Calm
