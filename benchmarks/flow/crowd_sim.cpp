@@ -52,10 +52,10 @@ std::string costs(const SimSite& site, std::span<const SimSite::Totals> totals, 
   const SimSite::Totals& last = totals[until / kSample];
   const auto each = [&](std::size_t count) { return static_cast<double>(count) / slices; };
   return fmt::format(
-      "{:.1f} CPU ms, {:.0f} nodes, {:.0f} messages, {:.0f} pings, {:.0f} reads, {:.0f} dealt, {:.1f} loans",
+      "{:.1f} CPU ms, {:.0f} nodes, {:.0f} messages, {:.0f} pings, {:.0f} reads, {:.0f} dealt, {:.1f} loans, {:.0f} stood in, {:.1f} copied",
       to_ms(last.cpu - first.cpu) / slices, each(nodes), each(last.messages - first.messages),
       each(last.pings - first.pings), each(last.disk_reads - first.disk_reads),
-      each(last.dealt - first.dealt), each(last.borrowed - first.borrowed));
+      each(last.dealt - first.dealt), each(last.borrowed - first.borrowed), each(last.stood_in - first.stood_in), each(last.copied - first.copied));
 }
 
 void simulate(const SiteOptions& options, const std::string& fault, bool by_time) {
@@ -88,7 +88,7 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
 
 int main(int argc, char** argv) {
   using namespace microtome;
-  flow::SiteOptions options{.supersedes = true};
+  flow::SiteOptions options{.whole_cubes = true, .supersedes = true};
   std::string fault;
   bool by_time = false;
   int handshake_us = 3000;
@@ -127,6 +127,7 @@ int main(int argc, char** argv) {
   app.add_option("--cut-cost", options.crowd_cut_cost, "Of the crowd's slices, over that of others");
   app.add_option("--handshake-us", handshake_us, "The CPU time at each end");
   app.add_flag("!--unconnected", options.viewers_connected, "Viewers start with no connections");
+  app.add_flag("!--striped", options.whole_cubes, "Layouts are as release 0.7 made them");
   app.add_flag("!--no-spread", options.spreads, "Only holders cut");
   app.add_flag("!--want-all", options.supersedes, "No slice is dropped for a newer one");
   app.add_option("--fault", fault)

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "catalog/cells.h"
+#include "geometry/division.h"
 
 namespace microtome::catalog {
 namespace {
@@ -259,6 +260,14 @@ void Cubes::visit_holders(std::uint32_t cube, const Visit& visit) const {
 }
 
 std::uint32_t Cubes::side() const { return side_for(levels_.front().grid.counts); }
+
+CubeExtents Cubes::extents_around(ExtentId extent) const {
+  const ExtentId within = extent % frame_extents_;
+  const geometry::Grid& grid =
+      std::ranges::find_if(levels_, [&](const Level& level) { return level.grid.holds(within); })->grid;
+  const Box box = geometry::Division{static_cast<std::uint8_t>(side())}.cube_at(grid, grid.cell(within));
+  return {extent - within + grid.id(box.start), box.size, grid.counts[0], grid.counts[0] * grid.counts[1]};
+}
 
 std::size_t Cubes::whole_copies(std::uint32_t cube) const {
   std::optional<Holders> first;

@@ -12,6 +12,7 @@
 #include <span>
 #include <vector>
 
+#include "base/held_cube.h"
 #include "base/types.h"
 #include "catalog/steps.h"
 #include "geometry/grid.h"
@@ -46,6 +47,7 @@ class Cubes {
   [[nodiscard]] std::vector<NodeId> nodes() const;
   // See Placement.
   [[nodiscard]] std::uint32_t side() const;
+  [[nodiscard]] CubeExtents extents_around(ExtentId extent) const;
   [[nodiscard]] std::size_t whole_copies(std::uint32_t cube) const;
   [[nodiscard]] Shares shares_among(std::span<const NodeId> nodes) const;
   [[nodiscard]] std::vector<ExtentId> share(std::span<const NodeId> nodes, ExtentId first,

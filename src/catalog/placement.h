@@ -36,6 +36,8 @@ class Placement {
   }
   // In extents, as geometry::Division takes it. 0 if the layout has no cubes.
   [[nodiscard]] std::uint32_t cube_side() const { return cubes_ ? cubes_->side() : 0; }
+  // Those of its cube. The layout must have cubes.
+  [[nodiscard]] CubeExtents extents_around(ExtentId extent) const { return cubes_.value().extents_around(extent); }
   // How many of the extent's holders, from the first on, hold all of its cube.
   [[nodiscard]] std::size_t whole_copies(ExtentId extent) const {
     return cubes_ ? cubes_->whole_copies(cubes_->cube(extent)) : 0;

@@ -68,6 +68,12 @@ class Job {
 
   // Every node that `route` may name, in rising order.
   [[nodiscard]] virtual std::span<const NodeId> nodes() const = 0;
+  // The extent's cube, and at most so many nodes that may copy it, the best first.
+  struct StandIns {
+    CubeExtents cube;
+    std::vector<NodeId> nodes;
+  };
+  [[nodiscard]] virtual StandIns stand_ins(ExtentId /*extent*/, std::size_t /*count*/) const { return {}; }
   // False if the job can do without an extent that `split` listed.
   [[nodiscard]] virtual bool needs(ExtentId /*extent*/) const { return true; }
   // Nodes are about to be asked for the first time. Returns extents to read ahead for later jobs.

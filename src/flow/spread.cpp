@@ -167,7 +167,8 @@ void Spread::set_members(std::span<const NodeId> nodes) {
 }
 
 bool Spread::may_spread(const Job& job) const {
-  return job.loan_cost > 0 && !job.order.background && members_.size() > kFewMembers;
+  static const bool deals = std::getenv("NO_DEALS") == nullptr;
+  return deals && job.loan_cost > 0 && !job.order.background && members_.size() > kFewMembers;
 }
 
 // Where steering has many holders to use, a jump's loans do more harm than good unless they pay at once.

@@ -8,8 +8,8 @@
 
 namespace microtome::flow {
 
-// A node's position in an extent's route: the holders in order, and then one caching node. A caching node
-// stores no copy, so it never counts when a job decides whether an extent is available.
+// A node's position in an extent's route: the holders in order, and then one caching node or stand-in. That
+// stores no replica, so it never counts when a job decides whether an extent is available.
 using Place = std::size_t;
 inline constexpr Place kCachingPlace = Holders::kMaxCopies;
 
@@ -18,6 +18,7 @@ struct Source {
   NodeId node = 0;
   Place place = 0;
   bool dealt = false;  // It is asked as a caching node, though it may happen to be a holder too.
+  const CubeExtents* copy = nullptr;  // It is asked as a stand-in for this cube.
 };
 
 // The first answer for an extent counts, and any other is dropped.
@@ -37,7 +38,7 @@ struct Token {
   std::uint16_t late : kCachingPlace + 1 = 0;   // It declined last.
   bool done : 1 = false;
   bool lacked : 1 = false;  // Some holder has lacked it, though `lacks` may have been cleared to try again.
-  bool dealt : 1 = false;   // To a caching node, which happens at most once.
+  bool dealt : 1 = false;   // To a caching node or a stand-in, which happens at most once.
   std::uint16_t size : 11;  // In extents.
   // The rest is for cubes.
   bool cube : 1;
@@ -60,6 +61,8 @@ struct Token {
   [[nodiscard]] bool is_hedged() const { return std::popcount(unsigned{out}) > 1; }
   // For an extent of a cube that is broken up.
   void inherit(const Token& whole) {
+    out |= whole.out & bit(kCachingPlace);
+    dealt = whole.dealt;
     for (Place place = 0; place < whole.holders.size(); ++place) {
       if (whole.is_out_at(place)) out |= bit(place_of(whole.holders[place]));
       if (whole.is_late_at(place)) late = bit(place_of(whole.holders[place]));

@@ -13,6 +13,7 @@ ExtentReader::ExtentReader(wire::Loop& loop, const ExtentSources& sources,
       cache_(sources.cache),
       borrower_(sources.borrower),
       popularity_(sources.popularity),
+      stand_in_(sources.stand_in),
       port_(std::move(port)) {
   completions_.emplace(loop, port_->descriptor(), wire::Event::On::readable, [this] { port_->complete(); })
       .enable(true);
@@ -41,6 +42,7 @@ void ExtentReader::get_stored(const Demand& demand, std::span<const ExtentId> ex
 // A read-ahead comes just behind its slice's ask, whose turn is queued. It goes to the disks with that turn's
 // reads, and so costs no submission of its own and does not get ahead of them.
 void ExtentReader::read(const Demand& demand, store::Reads reads) {
+  if (demand.copy) return stand_in_.read(*demand.copy, std::move(reads), loop_);
   if (demand.lenders) borrower_.take(demand, reads, loop_);
   if (reads.extents.empty()) return;
   const bool ahead = reads.priority == store::Priority::prefetch;

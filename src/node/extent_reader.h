@@ -5,6 +5,7 @@
 
 #include "node/borrower.h"
 #include "node/popularity.h"
+#include "node/stand_in.h"
 #include "wire/loop.h"
 
 namespace microtome::node {
@@ -15,6 +16,7 @@ struct ExtentSources {
   store::Store& store;
   Borrower& borrower;
   Popularity& popularity;
+  StandIn& stand_in;
 };
 
 class ExtentReader : public Extents, ExtentCache::Reader {
@@ -33,6 +35,7 @@ class ExtentReader : public Extents, ExtentCache::Reader {
   std::uint32_t count_ask(const Demand& demand, std::span<const ExtentId> extents, Time now) override {
     return popularity_.count(demand.version, extents, demand.client, now);
   }
+  bool has_copy(const CubeCopies::Wish& wish) override { return stand_in_.has(wish); }
   void get_stored(const Demand& demand, std::span<const ExtentId> extents) override;
 
  private:
@@ -48,6 +51,7 @@ class ExtentReader : public Extents, ExtentCache::Reader {
   ExtentCache& cache_;
   Borrower& borrower_;
   Popularity& popularity_;
+  StandIn& stand_in_;
   std::unique_ptr<store::ReadPort> port_;
   std::optional<wire::Event> completions_;
   std::optional<wire::Event> submission_;

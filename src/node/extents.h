@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "geometry/cut.h"
+#include "node/cube_copies.h"
 
 namespace microtome::ops {
 struct Lenders;
@@ -43,6 +44,7 @@ struct Demand {
   // For a caching node. What it neither holds nor has cached is declined, unless it `may_borrow`.
   bool may_borrow = false;
   std::shared_ptr<const ops::Lenders> lenders{};
+  std::optional<CubeExtents> copy{};  // For a stand-in, which reads only from this.
 };
 
 // One thread's access. No method blocks.
@@ -60,6 +62,8 @@ class Extents {
                                   Time /*now*/) {
     return 0;
   }
+  // As CubeCopies::has.
+  virtual bool has_copy(const CubeCopies::Wish& /*wish*/) { return false; }
   // Reads blobs, past the cache. Each comes as an Arrival.
   virtual void get_stored(const Demand& demand, std::span<const ExtentId> extents) = 0;
 };

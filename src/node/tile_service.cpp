@@ -102,9 +102,12 @@ class BackedCache : public TileService {
   BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours)
       : cache_(std::move(cache)),
         store_(store),
+        stand_in_(*cache_, neighbours),
         borrower_(*cache_, std::move(neighbours)),
         thread_([this](const std::stop_token& stop) { follow(stop); }) {
-    store_.on_removed([this](VersionId version) { cache_->forget(version); });
+    store_.on_removed([this](VersionId version) {
+ stand_in_.forget(version);
+ cache_->forget(version); });
   }
   ~BackedCache() override { store_.on_removed({}); }
 
@@ -115,7 +118,7 @@ class BackedCache : public TileService {
   Result<ExtentReader*> reader_for(wire::Loop& loop) {
     const std::scoped_lock lock(readers_mutex_);
     std::unique_ptr<ExtentReader>& reader = readers_[&loop];
-    if (!reader) reader = MT_TRY(ExtentReader::open(loop, {*cache_, store_, borrower_, popularity_}));
+    if (!reader) reader = MT_TRY(ExtentReader::open(loop, {*cache_, store_, borrower_, popularity_, stand_in_}));
     return reader.get();
   }
 
@@ -137,6 +140,7 @@ class BackedCache : public TileService {
 
   std::unique_ptr<ExtentCache> cache_;
   store::Store& store_;
+  StandIn stand_in_;
   Borrower borrower_;
   Popularity popularity_;
   flow::MeanLag mean_lag_;

@@ -200,7 +200,12 @@ Result<> TileSession::admit(wire::Ask ask) {
   ++meters().tasks;
   Task& task = tasks_.rbegin()->second;
   task.popularity = popularity_;
-  if (crowded && ask.spreading.threshold > 0 && !demand.lenders) {
+  const std::optional<HeldCube>& copy = ask.spreading.cube;
+  if (copy) task.demand.copy = copy->extents;
+  const auto in_copy = [&](ExtentId extent) { return copy->extents.contains(extent); };
+  if (copy ? !decodes || !std::ranges::all_of(needed, in_copy) ||
+                 !extents_.has_copy({order, *copy, demand.version, demand.type, needed.size() * work})
+           : crowded && ask.spreading.threshold > 0 && !demand.lenders) {
     decline_all(task, ask.extents);
   } else if (cubes) {
     task.cubes = std::move(cubes);

@@ -1,6 +1,7 @@
 #include "ops/version.h"
 
 #include "catalog/sides.h"
+#include "catalog/stand_ins.h"
 #include "ops/handover.h"
 
 namespace microtome::ops {
@@ -34,6 +35,15 @@ std::vector<flow::Route> VersionJob::route(std::span<const ExtentId> extents) co
   std::vector<flow::Route> routes = version_->route(extents);
   if (in_handover()) version_->handover->amend(routes, extents, deadline.asked_at);
   return routes;
+}
+
+// A stand-in fetches a whole cube from any of its holders, so a striped cube has none.
+flow::Job::StandIns VersionJob::stand_ins(ExtentId extent, std::size_t count) const {
+  const catalog::Placement& placement = *version_->placement;
+  const Holders holders = placement.holders(extent);
+  if (placement.whole_copies(extent) < holders.size()) return {};
+  const CubeExtents cube = placement.extents_around(extent);
+  return {cube, catalog::stand_ins(version_->record.layout, version_->record.id(), cube.first, holders, count)};
 }
 
 std::span<const NodeId> VersionJob::nodes() const {

@@ -34,6 +34,7 @@ class VersionJob : public flow::Job {
 
   [[nodiscard]] std::vector<flow::Route> route(std::span<const ExtentId> extents) const override;
   [[nodiscard]] std::span<const NodeId> nodes() const override;
+  [[nodiscard]] StandIns stand_ins(ExtentId extent, std::size_t count) const override;
   [[nodiscard]] const Version& version() const { return version_; }
 
  protected:

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/held_cube.h"
 #include "base/bytes.h"
 #include "wire/rpc.h"
 
@@ -108,6 +109,8 @@ struct Spreading {
   std::uint32_t threshold = 0;
   // Only for a caching node: two different holders of each extent, of which it asks the first if it can.
   std::vector<std::array<NodeId, 2>> lenders;
+  // Only for a stand-in, which answers from its copy of this cube or declines the whole ask.
+  std::optional<HeldCube> cube{};
 };
 
 // What a client tells a node with an ask, about earlier ones.

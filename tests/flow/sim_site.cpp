@@ -7,6 +7,7 @@
 #include "flow/lag.h"
 #include "node/popularity.h"
 #include "node/tile_session.h"
+#include "ops/fetch.h"
 #include "ops/loan.h"
 
 namespace microtome::flow {
@@ -21,6 +22,8 @@ constexpr Duration kReceiveTime = 20us;  // For each message, on a node.
 constexpr Duration kSendTime = 30us;
 constexpr Duration kCodingTime = 25us;  // To code or decode a blob.
 constexpr std::size_t kBlobBytes = 30'000;
+constexpr Duration kFetchTime = 20us;   // To read and send a stored blob.
+constexpr geometry::Work kFetchWork = 40'000;  // So a turn sends about as many bytes as it would of blobs.
 constexpr Duration kDiskLatency = 200us;
 constexpr std::size_t kSocketBytes = 512 * kKiB;
 
@@ -61,9 +64,9 @@ struct SimSite::Thread {
 
 // A Gather with its connections: a viewer's, or that of a node's loans.
 struct SimSite::Caller : Port {
-  Caller(SimSite& owner, double rate, const Node* home)
+  Caller(SimSite& owner, double rate, const Node* home, std::uint64_t seed, std::size_t window = GatherOptions().window_bytes)
       : site(owner),
-        gather(*this, {.seed = owner.random_.next()}),
+        gather(*this, {.window_bytes = window, .seed = seed}),
         bytes_per_s(rate),
         node(home),
         outboxes(owner.options_.nodes),
@@ -111,10 +114,11 @@ struct SimSite::Node : node::Extents {
       : site(owner),
         id(own_id),
         threads(owner.options_.threads),
-        loans(owner, owner.options_.node_bytes_per_s, this) {
+        loans(owner, owner.options_.node_bytes_per_s, this, owner.random_.next()),
+        fills(owner, owner.options_.node_bytes_per_s, this, own_id, node::CubeCopies::kWindowBytes) {
     const SimHost host = site.draw_host(SimHost::kOfNodes);
     for (Thread& thread : threads) thread.pauses = {site.hosts_.next(), kStart, host};
-    outbound.pauses = loans.inbound.pauses = threads.front().pauses;  // One core also serves the link.
+    outbound.pauses = fills.inbound.pauses = loans.inbound.pauses = threads.front().pauses;  // One core also serves the link.
   }
 
   SimQueue& link() const {
@@ -152,11 +156,35 @@ struct SimSite::Node : node::Extents {
   }
   void get(const node::Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& found) override {
+    if (demand.bulk) return read_stored(demand, extents, found);
+    site.totals.stood_in += demand.copy ? extents.size() : 0;
     site.totals.dealt += demand.lenders ? extents.size() : 0;
     look_up(demand, extents, &found);
   }
   void prefetch(const node::Demand& demand, std::span<const ExtentId> extents) override {
     look_up(demand, extents, nullptr);
+  }
+  bool has_copy(const node::CubeCopies::Wish& wish) override {
+    if (!std::exchange(keeping_up, true)) site.at(site.now_, [this] { keep_up(); });
+    return copies.has(wish, site.now_);
+  }
+  void keep_up() {
+    if (stopped) return;
+    for (std::unique_ptr<Job>& job : copies.upkeep(site.now_)) fills.gather.start(std::move(job));
+    fills.pump();
+    keeping_up = !copies.idle();
+    if (keeping_up) site.at(site.now_ + node::CubeCopies::kUpkeepInterval, [this] { keep_up(); });
+  }
+  // A fetch takes the disks' time, but does not wait for it.
+  void read_stored(const node::Demand& demand, std::span<const ExtentId> extents,
+                   std::vector<geometry::ExtentView>& found) {
+    const VersionId& content = stored.try_emplace(demand.version, demand.version).first->second;
+    for (const ExtentId extent : extents) {
+      MT_CHECK(site.versions_.at(demand.version)->placement->holders(extent).contains(id));
+      disks.at(mix64(extent + id) % disks.size()).take(current->clock, time_for(kBlobBytes, site.options_.disk_bytes_per_s));
+      found.push_back({extent, reinterpret_cast<const std::byte*>(&content)});
+    }
+    site.totals.copied += extents.size();
   }
   void unpin(std::span<const geometry::ExtentView> /*extents*/) override {}
   void get_stored(const node::Demand& /*demand*/, std::span<const ExtentId> /*extents*/) override {}
@@ -182,7 +210,11 @@ struct SimSite::Node : node::Extents {
       const auto [load, added] = cached.loading.try_emplace(extent);
       if (found != nullptr) load->second.emplace_back(current, demand);
       if (!added) continue;
-      if (version.placement->holders(extent).contains(id)) {
+      if (demand.copy) {
+        const auto blob = copies.blob(demand.version, *demand.copy, extent);
+        end_load(current->clock, *current, cached, extent,
+                 blob ? std::optional(ByteReader(blob->view()).get<VersionId>()) : std::nullopt);
+      } else if (version.placement->holders(extent).contains(id)) {
         site.totals.disk_reads += cached.weight;
         const Duration reading = time_for(cached.weight * kBlobBytes, site.options_.disk_bytes_per_s);
         const Time read_at = disks.at(mix64(extent + id) % disks.size()).take(current->clock, reading);
@@ -258,6 +290,12 @@ struct SimSite::Node : node::Extents {
                                        [&] { out.append({extent.voxels, sizeof version}); });
                 });
   }
+  Result<ops::Leaf> fetch_leaf() {
+    return leaf(kFetchWork, kFetchTime, kBlobBytes, [](const geometry::ExtentView& extent, Bytes& out) {
+      out.put(wire::Answer{extent.id, sizeof(VersionId)});
+      out.append({extent.voxels, sizeof(VersionId)});
+    });
+  }
 
   struct Session {
     std::size_t unsent_bytes = 0;  // What its answers since the last send stand for.
@@ -271,8 +309,16 @@ struct SimSite::Node : node::Extents {
   Thread* current = nullptr;
   Session* session = nullptr;  // The one that takes its turn.
   Caller loans;
+  node::CubeCopies copies{512 * kMiB, [this](VersionId version, VoxelType /*type*/, ExtentId extent) {
+                            if (std::vector<bool>& resident = cache[version].resident; !resident.empty()) resident[extent] = false;
+                            return true;
+                          }};
+  Caller fills;
+  bool keeping_up = false;
+  std::map<VersionId, VersionId> stored;
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
+      {ops::FetchJob::kName, [](ByteView /*parameters*/) { return running->fetch_leaf(); }},
       {ops::LoanJob::kName, [](ByteView parameters) { return running->loan_leaf(parameters); }}};
   node::Popularity popularity;
   MeanLag mean_lag;
@@ -419,7 +465,7 @@ void SimSite::Caller::pump() {
 }
 
 struct SimSite::Viewer {
-  explicit Viewer(SimSite& site) : caller(site, site.options_.viewer_bytes_per_s, nullptr) {
+  explicit Viewer(SimSite& site) : caller(site, site.options_.viewer_bytes_per_s, nullptr, site.random_.next()) {
     const SimHost host = site.draw_host(SimHost::kOfViewers);
     caller.inbound.pauses = {site.hosts_.next(), kStart, host};
   }
@@ -540,7 +586,7 @@ ops::Version SimSite::make_version(const std::string& name, const Dims& dims) {
   record.info.volume.type = VoxelType::uint16;
   record.info.levels = 1;
   record.nonce = random_.next();
-  record.layout = catalog::founded_on(members, options_.copies);
+  record.layout = catalog::founded_on(members, options_.copies, options_.whole_cubes);
   return versions_[record.id()] = std::make_shared<const ops::OpenVersion>(record);
 }
 

@@ -40,6 +40,7 @@ struct SiteOptions {
   // If not 0, the hosts are shifting ones, which take so many times as much as the measured ones did.
   double slow_machines = 0;
   std::size_t copies = 2;
+  bool whole_cubes = false;
   bool spreads = true;
   bool supersedes = false;  // As people's viewers do. Otherwise every slice is wanted, however late.
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
@@ -72,6 +73,8 @@ class SimSite {
     std::size_t messages = 0;
     std::size_t pings = 0;
     std::size_t borrowed = 0;
+    std::size_t copied = 0;    // Extents that stand-ins have fetched.
+    std::size_t stood_in = 0;  // Extents that they have cut.
     std::size_t dealt = 0;       // Extents asked of caching nodes.
     std::size_t handshakes = 0;  // Between nodes.
   };
