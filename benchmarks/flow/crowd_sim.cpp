@@ -96,6 +96,7 @@ int main(int argc, char** argv) {
   int caller_us = 30;
   int first_contact_ms = 0;
   int pause_ms = 10;
+  int slow_delay_ms = 0;
   int calm_quarters = 3;
   double seconds = 9;
   int crowd_seconds = 3600;
@@ -109,6 +110,7 @@ int main(int argc, char** argv) {
   app.add_option("--calm-quarters", calm_quarters, "The quarters of a second before the crowd");
   app.add_option("--stolen", options.stolen, "The part of its time that the median machine is paused");
   app.add_option("--slow-machines", options.slow_machines, "Hosts shift as measured ones did, times this");
+  app.add_option("--slow-delay-ms", slow_delay_ms, "Of messages from a node that loses half of its time");
   app.add_option("--copies", options.copies);
   app.add_option("--pause-ms", pause_ms, "The median pause");
   app.add_option("--message-us", message_us, "What a node's link spends on each message");
@@ -139,6 +141,7 @@ int main(int argc, char** argv) {
   options.message_time = message_us * 1us;
   options.caller_time = caller_us * 1us;
   options.first_contact = first_contact_ms * 1ms;
+  options.slow_delay = slow_delay_ms * 1ms;
   options.pause = pause_ms * 1ms;
   options.crowd_from = calm_quarters * flow::kSample;
   options.length = std::lround(seconds * 4) * flow::kSample;

@@ -115,7 +115,7 @@ struct SimSite::Node : node::Extents {
         id(own_id),
         threads(owner.options_.threads),
         loans(owner, owner.options_.node_bytes_per_s, this, owner.random_.next()),
-        fills(owner, owner.options_.node_bytes_per_s, this, own_id, node::CubeCopies::kWindowBytes) {
+        fills(owner, owner.options_.node_bytes_per_s, this, own_id, std::getenv("FILL_KB") ? std::atoi(std::getenv("FILL_KB")) * kKiB : node::CubeCopies::kWindowBytes) {
     const SimHost host = site.draw_host(SimHost::kOfNodes);
     for (Thread& thread : threads) thread.pauses = {site.hosts_.next(), kStart, host};
     outbound.pauses = fills.inbound.pauses = loans.inbound.pauses = threads.front().pauses;  // One core also serves the link.
@@ -400,8 +400,14 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
       if (caller.node != nullptr && site.options_.nodes_per_tunnel > 0)
         caller.node->link().take(site.now_, time_for(bytes, site.options_.node_bytes_per_s));
       const Duration work = site.options_.caller_time + time_for(bytes, caller.bytes_per_s);
-      site.at(caller.inbound.take(site.now_ + site.latency(), work),
-              [this, bytes, copy = std::move(copy)] { to_caller(copy.view(), bytes); });
+      auto arrive = [this, bytes, work, copy = std::move(copy)]() mutable {
+        site.at(caller.inbound.take(site.now_ + site.latency(), work),
+                [this, bytes, copy = std::move(copy)] { to_caller(copy.view(), bytes); });
+      };
+      if (site.options_.slow_delay == 0s) return arrive();
+      const double delays = -std::log(1 - site.hosts_.between(0, 1)) * std::pow(2 * node.link().pauses.stolen(), 2);
+      outbound_at = std::max(outbound_at, site.now_ + std::chrono::duration_cast<Duration>(delays * site.options_.slow_delay));
+      site.at(outbound_at, std::move(arrive));
     });
   }
 
@@ -441,6 +447,7 @@ struct SimSite::Connection : node::TileSession::Host, Node::Session {
   Thread& thread;
   std::shared_ptr<node::TileSession> session;
   Time inbound_at;  // Keeps the caller's frames in order, and behind the handshake.
+  Time outbound_at;
   Time came_at;
   std::size_t queued_bytes = 0;  // For the node's link.
   std::uint64_t turns = 0;

@@ -39,6 +39,9 @@ struct SiteOptions {
   Duration pause = 10ms;  // The median one.
   // If not 0, the hosts are shifting ones, which take so many times as much as the measured ones did.
   double slow_machines = 0;
+  // The mean further delay of a message from a node that loses half of its time, however idle it is. It goes
+  // with the square of what is lost.
+  Duration slow_delay{};
   std::size_t copies = 2;
   bool whole_cubes = false;
   bool spreads = true;
