@@ -14,10 +14,10 @@ bool Gather::takes_cubes(NodeId node) {
 
 // Whether the cube can be asked for as one. On a slow link it would be too large a step of the window.
 bool Gather::stays_whole(const Run& run, const Token& token) {
-  if (token.ragged || run.deal || 2 * token.size * run.job->answer_cost > window_.size()) return false;
-  const std::optional<Source> source = choose_holder(token);
+  if (token.ragged || 2 * token.size * run.job->answer_cost > window_.size()) return false;
+  const std::optional<Source> source = choose_source(run, token);
   if (!source || !takes_cubes(source->node)) return false;
-  return !token.striped || (source->place == 0 && !would_leave(token, peers_[source->node], 1));
+  return !token.striped || (source->place == 0 && (run.deal || !would_leave(token, peers_[source->node], 1)));
 }
 
 bool Gather::is_hedged_whole(const Token& token) {

@@ -1,165 +1,35 @@
 #include "flow/spread.h"
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
-
-#include "base/result.h"
 
 namespace microtome::flow {
 namespace {
 
+double trial(const char* name, double otherwise) {
+  return std::getenv(name) != nullptr ? std::atof(std::getenv(name)) : otherwise;
+}
 // In a cluster of so few nodes, the holders of one unit are nearly all of them, and steering is enough.
 constexpr std::size_t kFewMembers = 8;
-// A larger team costs each job more messages, and more teams cost the holders more loans. A slice of a huge
-// scan asks about as many holders.
-constexpr std::size_t kMaxTeam = 64;
-constexpr std::size_t kLeastExtentsEach = 2;  // With fewer, a deal cannot be even.
-constexpr float kMaxLoad = 1.15F;             // Of a node, over the team's mean.
-constexpr float kWeak = 0.5F;  // Below this share a node gives up lots. Noise alone seldom takes it so low.
-// A node that lends more than the first of these times the cluster's mean cuts less, and from the second
-// nothing.
-constexpr float kFairLending = 1.5F;
-constexpr float kFullLending = 3.5F;
-constexpr float kMostSpared = 0.1F;  // Of a team's capacity.
-constexpr std::size_t kHashedTries = 8;
-
 // A crowd that wants less from one holder is left there, unless the client already waits. In credit.
 constexpr double kBearableBytesPerS = 128e6;
 constexpr Duration kSlowAsk = 40ms;
 constexpr Duration kPayback = 500ms;  // An extent stays in a moving plane for about twice as long.
-constexpr double kAtOnce = 12;  // A loan that pays so many times in kPayback does so well within a frame.
-constexpr double kAtOnceInTeam = 5;  // Each team borrows for itself, so it too needs viewers: about 40.
-constexpr double kLeastCrowd = 80;   // Asks a second: about six viewers.
+const double kLeastPaybacks = trial("PAY", 2.5);  // Of a stand-in's loans in that time. A jump needs them all at once.
+const double kProof = trial("PROOF", 20);
+constexpr double kLeastCrowd = 80;  // Asks a second: about six viewers.
 constexpr double kHysteresis = 2;
-constexpr double kMaxCredit = 5;
+// For each job. Every jump hides the crowd for a moment, since nobody has asked for the new extents.
+constexpr double kCooling = 0.2;
 constexpr Duration kLongestRest = 5s;
-
-std::size_t divide_up(std::size_t total, std::size_t parts) { return (total + parts - 1) / parts; }
 
 // The popularity at which the answers from an extent outweigh its transfer within kPayback.
 double break_even(const Job& job) {
   return static_cast<double>(job.loan_cost) / static_cast<double>(job.answer_cost) * (1s / kPayback);
 }
 
+double least_crowd(const Job& job) { return std::max(kLeastCrowd, kHysteresis * break_even(job)); }
+
 }  // namespace
-
-Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
-           std::span<const Token> tokens)
-    : salt_(salt), team_(std::move(team)) {
-  MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
-  for (std::size_t index = 0; index < extents.size(); ++index) {
-    if (tokens[index].cube) continue;
-    const Holders& holders = tokens[index].holders;
-    const std::uint64_t key = key_of(holders);
-    ++piles_.try_emplace(key, key, holders).first->second.lots[lot_of(extents[index], holders)].extents;
-  }
-  std::vector<Pile*> piles;
-  for (auto& [key, pile] : piles_) piles.push_back(&pile);
-  std::ranges::sort(piles, {}, &Pile::key);
-  share_room(std::ranges::count_if(tokens, [](const Token& token) { return !token.cube; }), teams);
-
-  for (Pile* pile : piles) {
-    for (const NodeId holder : pile->holders) {
-      const Seat seat = seat_of(holder);
-      if (seat == kNoSeat) continue;
-      for (Lot& lot : pile->lots) {
-        if (lot.seat == kNoSeat && has_room(seat, lot.extents)) give(lot, seat);
-      }
-    }
-  }
-  for (Pile* pile : piles) {
-    for (std::size_t number = 0; number < lots_for(pile->holders.size()); ++number) {
-      if (Lot& lot = pile->lots[number]; lot.seat == kNoSeat)
-        give(lot, hashed_seat(pile->holders, number, lot.extents));
-    }
-  }
-}
-
-// After a jump, every slice waits for the links of the nodes that lend most.
-void Deal::share_room(std::size_t extents, std::size_t teams) {
-  const auto seats = static_cast<float>(team_.size());
-  const float mean = static_cast<float>(extents) / seats;
-  std::vector<float> lent(team_.size());
-  for (const auto& [key, pile] : piles_) {
-    for (Place place = 0, lot = 0; place < pile.holders.size(); ++place) {
-      std::uint32_t count = 0;
-      for (; lot < lots_for(place + 1); ++lot) count += pile.lots[lot].extents;
-      if (const Seat seat = seat_of(pile.holders[place]); seat != kNoSeat)
-        lent[seat] += static_cast<float>(count * teams) / mean;
-    }
-  }
-  const auto spared = [](float part) {
-    return std::clamp((part - kFairLending) / (kFullLending - kFairLending), 0.0F, 1.0F);
-  };
-  float wanted = 0;
-  for (const float part : lent) wanted += spared(part);
-  const float granted = kMostSpared * seats / std::max(wanted, kMostSpared * seats);
-  const float full_room = kMaxLoad * mean * seats / (seats - (granted * wanted));
-  for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
-}
-
-std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) {
-  return (mix64(~std::uint64_t{extent}) >> 32) * lots_for(holders.size()) >> 32;
-}
-
-std::size_t Deal::lender_of(ExtentId extent, const Holders& holders) {
-  return divide_up(lot_of(extent, holders), kStripes);
-}
-
-std::uint64_t Deal::key_of(const Holders& holders) const {
-  std::uint64_t key = salt_;
-  for (const NodeId holder : holders) key = mix64(key + holder);
-  return key;
-}
-
-bool Deal::has_room(Seat seat, std::uint32_t extents) const {
-  return 2 * room_[seat] > static_cast<float>(std::max(extents, 1U) - 1);
-}
-
-Deal::Seat Deal::seat_of(NodeId node) const {
-  const auto found = std::ranges::lower_bound(team_, node, {}, &Peer::id);
-  return found != team_.end() && (*found)->id == node ? static_cast<Seat>(found - team_.begin()) : kNoSeat;
-}
-
-// What one node lends of a unit tries the same seats in the same order. So loans are few and large, and nodes
-// need few connections to one another.
-Deal::Seat Deal::hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const {
-  std::uint64_t hash = mix64(salt_ + holders[0]) + holders[divide_up(lot, kStripes)];
-  for (std::size_t tried = 0; tried < kHashedTries + team_.size(); ++tried) {
-    hash = tried < kHashedTries ? mix64(hash) : hash + 1;
-    if (const auto seat = static_cast<Seat>(hash % team_.size()); has_room(seat, extents)) return seat;
-  }
-  return kNoSeat;
-}
-
-void Deal::give(Lot& lot, Seat seat) {
-  lot.seat = seat;
-  if (seat != kNoSeat) room_[seat] -= static_cast<float>(lot.extents);
-}
-
-Deal::Seat Deal::dealt_seat(const Holders& holders, std::size_t lot) const {
-  if (const auto pile = piles_.find(key_of(holders)); pile != piles_.end())
-    return pile->second.lots[lot].seat;
-  for (const NodeId holder : holders) {
-    if (const Seat seat = seat_of(holder); seat != kNoSeat) return seat;
-  }
-  return hashed_seat(holders, lot, 0);
-}
-
-// Clients differ over which nodes are weak. That moves only those nodes' lots, and all to the same
-// substitutes.
-Peer* Deal::node_for(ExtentId extent, const Holders& holders) const {
-  const std::size_t lot = lot_of(extent, holders);
-  std::size_t seat = dealt_seat(holders, lot);
-  std::uint64_t hash = key_of(holders) + lot;
-  for (std::size_t tried = 0; tried < kHashedTries; ++tried, seat = (hash >> 8) % team_.size()) {
-    hash = mix64(hash);
-    if (seat == kNoSeat || team_[seat]->down) continue;
-    if (static_cast<float>(hash % 256) / 256 * kWeak < team_[seat]->share()) return team_[seat];
-  }
-  return nullptr;
-}
 
 void Spread::set_members(std::span<const NodeId> nodes) {
   members_.assign(nodes.begin(), nodes.end());
@@ -170,68 +40,48 @@ bool Spread::may_spread(const Job& job) const {
   return job.loan_cost > 0 && !job.order.background && members_.size() > kFewMembers;
 }
 
-// Where steering has many holders to use, a jump's loans do more harm than good unless they pay at once.
-bool Spread::is_steerable(const Job& job) const {
-  return job.nodes().size() > std::min(members_.size() / 2, kMaxTeam);
-}
-
-// A power of two, so that jobs of about one size agree on it.
-std::size_t Spread::teams_for(std::size_t extents) const {
-  const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, kMaxTeam);
-  return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
-}
-
 std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents,
                                    Duration waited) const {
-  if (!may_spread(job)) return 0;
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
-  const std::size_t teams = teams_for(job.stats.extents);
-  if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
-  const double paybacks = is_steerable(job) ? std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
-                                            : kHysteresis * static_cast<double>(teams);
+  if (!may_spread(job) || extents * members_.size() < 2 * std::size_t{job.stats.extents}) return 0;
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
-  return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, paybacks * break_even(job)}));
+  return static_cast<std::uint32_t>(std::max(bearable, least_crowd(job)));
 }
 
-std::uint32_t Spread::borrow_from(const Job& job) { return static_cast<std::uint32_t>(break_even(job)); }
+std::uint32_t Spread::borrow_from(const Job& job) {
+  return static_cast<std::uint32_t>(std::min(kProof, break_even(job)));
+}
 
-void Spread::on_crowd(const Job& job, Time now) {
+void Spread::on_crowd(const Job& job, std::uint32_t popularity, Time now) {
   boost::unordered::erase_if(hot_,
                              [&](const auto& entry) { return now - entry.second.used_at > kLongestRest; });
-  hot_[job.order.nonce] = {kMaxCredit, now};
+  Heat& heat = hot_[job.order.nonce];
+  heat = {std::max<double>(heat.popularity, popularity), now};
 }
 
-void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
+void Spread::on_dealt_ask(const Job& job, std::size_t extents, double popularity, Time now) {
   const auto found = hot_.find(job.order.nonce);
   if (found == hot_.end()) return;
-  const auto teams = static_cast<double>(teams_for(job.stats.extents));
-  const double paybacks = is_steerable(job) ? kAtOnceInTeam / kHysteresis : 1;
-  const bool crowded = popularity >= std::max(paybacks * break_even(job), kLeastCrowd / kHysteresis / teams);
-  const double part = static_cast<double>(extents) / job.stats.extents;
-  found->second = {std::min(kMaxCredit, found->second.credit + (crowded ? part : -part)), now};
+  const double before = found->second.popularity;
+  const double part = std::min(static_cast<double>(extents) / job.stats.extents, 1.0);
+  found->second = {before + (part * (popularity > before ? 1 : kCooling) * (popularity - before)), now};
 }
 
-bool Spread::is_hot(const Job& job, Time now) {
+std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const Token> tokens, Time now) {
   const auto found = may_spread(job) ? hot_.find(job.order.nonce) : hot_.end();
-  if (found == hot_.end() || job.stats.extents == 0) return false;
-  if (found->second.credit > 0 && now - found->second.used_at <= kLongestRest) return true;
-  hot_.erase(found);
-  return false;
-}
-
-std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                   std::span<const Token> tokens) {
-  // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
-  // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
-  const std::size_t teams = teams_for(job.stats.extents);
-  const std::size_t stride = job.order.caller ? 1 : teams_for(kMaxTeam * kLeastExtentsEach);
-  std::vector<Peer*> team;
-  for (std::size_t at = (seed_ + (id * stride)) % teams; at < members_.size(); at += teams) {
-    Peer& peer = *team.emplace_back(&peers_[members_[at]]);
-    peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
+  if (found == hot_.end() || job.stats.extents == 0) return nullptr;
+  const auto [popularity, used_at] = found->second;
+  if (popularity < least_crowd(job) / kHysteresis || now - used_at > kLongestRest) {
+    hot_.erase(found);
+    return nullptr;
   }
-  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, extents, tokens);
+  // A client keeps its lot, so that it needs few connections. A gateway stands for many viewers.
+  const Deal::Terms terms{.salt = job.order.nonce,
+                          .lot = mix64(seed_ + (job.order.caller ? id : 0)),
+                          .striped = job.striped,
+                          .least_part = static_cast<float>(std::max(kLeastPaybacks * break_even(job), kLeastCrowd / kHysteresis) / popularity)};
+  return std::make_unique<Deal>(terms, peers_, members_, tokens);
 }
 
 }  // namespace microtome::flow

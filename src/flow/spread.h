@@ -1,69 +1,18 @@
-// Spreads a crowd's work over the whole cluster. Nodes measure how often each extent is asked for. When a
-// crowd would overload a holder, its version is hot, and the client deals its extents to caching nodes, which
-// borrow them from the holders. journal/hot-scans.md has the measurements.
+// Which versions have a crowd, and how large it is, for one client. Nodes measure an ask's *popularity*: how
+// many like it other clients make in a second. When a crowd would overload a holder, its version is *hot*, and
+// each of its jobs gets a Deal. journal/hot-scans.md has the measurements.
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "flow/deal.h"
 #include "flow/job.h"
-#include "flow/peers.h"
-#include "flow/token.h"
 
 namespace microtome::flow {
 
-// Shares one job's extents evenly among a team of nodes. A holder that is in the team keeps as much of its
-// own as it has room for. The rest is dealt by consistent hashing with bounded loads, so clients with nearly
-// the same extents make nearly the same deal, and the team caches an extent about once.
-class Deal {
- public:
-  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
-       std::span<const Token> tokens);
-
-  // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
-  [[nodiscard]] static std::size_t lender_of(ExtentId extent, const Holders& holders);
-
-  // The node that cuts the extent for this job, or probably will for a later one. None if few nodes are well.
-  [[nodiscard]] Peer* node_for(ExtentId extent, const Holders& holders) const;
-
- private:
-  // A unit's first copy is on one node, and each later copy is striped over about six.
-  static constexpr std::size_t kStripes = 6;
-  static constexpr std::size_t lots_for(std::size_t holders) { return 1 + (kStripes * (holders - 1)); }
-  static std::size_t lot_of(ExtentId extent, const Holders& holders);
-
-  using Seat = std::uint8_t;  // A position in the team.
-  static constexpr Seat kNoSeat = UINT8_MAX;
-  // Extents that are dealt together. They have the same holders and the same lender.
-  struct Lot {
-    std::uint32_t extents : 24 = 0;
-    Seat seat : 8 = kNoSeat;
-  };
-  // All the extents that have the same holders.
-  struct Pile {
-    std::uint64_t key = 0;
-    Holders holders;
-    std::array<Lot, 1 + (kStripes * (Holders::kMaxCopies - 1))> lots;
-  };
-
-  [[nodiscard]] std::uint64_t key_of(const Holders& holders) const;
-  [[nodiscard]] bool has_room(Seat seat, std::uint32_t extents) const;
-  [[nodiscard]] Seat seat_of(NodeId node) const;
-  [[nodiscard]] Seat hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const;
-  [[nodiscard]] Seat dealt_seat(const Holders& holders, std::size_t lot) const;
-  void share_room(std::size_t extents, std::size_t teams);
-  void give(Lot& lot, Seat seat);
-
-  std::uint64_t salt_;
-  std::vector<Peer*> team_;  // In rising order.
-  std::vector<float> room_;  // In extents, for each seat.
-  boost::unordered_flat_map<std::uint64_t, Pile> piles_;
-};
-
-// Which versions are hot, for one client. Popularity is in asks a second for one extent at one node.
 class Spread {
  public:
   Spread(Peers& peers, std::uint64_t seed) : peers_(peers), seed_(mix64(seed)) {}
@@ -74,29 +23,24 @@ class Spread {
   // The client's oldest open ask has `waited` so long.
   [[nodiscard]] std::uint32_t decline_from(const Job& job, const Peer& holder, std::size_t extents,
                                            Duration waited) const;
-  // The popularity from which a copy on a caching node pays for its transfer.
+  // The popularity from which a stand-in is to borrow.
   [[nodiscard]] static std::uint32_t borrow_from(const Job& job);
 
   // A holder has declined an ask of the job for its popularity.
-  void on_crowd(const Job& job, Time now);
-  // A caching node has ended an ask for so many of the job's extents.
-  void on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
+  void on_crowd(const Job& job, std::uint32_t popularity, Time now);
+  // An ask for so many extents of a job with a deal has ended, and suggests this popularity for the plane.
+  void on_dealt_ask(const Job& job, std::size_t extents, double popularity, Time now);
 
-  [[nodiscard]] bool is_hot(const Job& job, Time now);
-  // For a job whose version is. Its cubes are left out.
-  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                           std::span<const Token> tokens);
+  // Null unless the job's version is hot.
+  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, std::span<const Token> tokens, Time now);
 
  private:
   struct Heat {
-    // In jobs. It rises while caching nodes see a crowd and falls while they do not. At 0 the version cools.
-    double credit = 0;
+    double popularity = 0;  // Of the plane, over all of its places.
     Time used_at;
   };
 
   [[nodiscard]] bool may_spread(const Job& job) const;
-  [[nodiscard]] bool is_steerable(const Job& job) const;
-  [[nodiscard]] std::size_t teams_for(std::size_t extents) const;
 
   Peers& peers_;
   const std::uint64_t seed_;

@@ -8,7 +8,7 @@
 
 namespace microtome::flow {
 
-// A node's position in an extent's route: the holders in order, and then one caching node. A caching node
+// A node's position in an extent's route: the holders in order, and then one stand-in. A stand-in
 // stores no copy, so it never counts when a job decides whether an extent is available.
 using Place = std::size_t;
 inline constexpr Place kCachingPlace = Holders::kMaxCopies;
@@ -17,7 +17,8 @@ inline constexpr Place kCachingPlace = Holders::kMaxCopies;
 struct Source {
   NodeId node = 0;
   Place place = 0;
-  bool dealt = false;  // It is asked as a caching node, though it may happen to be a holder too.
+  bool dealt = false;  // It is asked as a stand-in, though it may happen to hold a stripe too.
+  float crowd_part = 0;  // As in Deal::Seat, if a deal chose it.
 };
 
 // The first answer for an extent counts, and any other is dropped.
@@ -37,7 +38,7 @@ struct Token {
   std::uint16_t late : kCachingPlace + 1 = 0;   // It declined last.
   bool done : 1 = false;
   bool lacked : 1 = false;  // Some holder has lacked it, though `lacks` may have been cleared to try again.
-  bool dealt : 1 = false;   // To a caching node, which happens at most once.
+  bool dealt : 1 = false;   // To a stand-in, which happens at most once.
   std::uint16_t size : 11;  // In extents.
   // The rest is for cubes.
   bool cube : 1;
@@ -60,6 +61,8 @@ struct Token {
   [[nodiscard]] bool is_hedged() const { return std::popcount(unsigned{out}) > 1; }
   // For an extent of a cube that is broken up.
   void inherit(const Token& whole) {
+    out |= whole.out & bit(kCachingPlace);
+    dealt = whole.dealt;
     for (Place place = 0; place < whole.holders.size(); ++place) {
       if (whole.is_out_at(place)) out |= bit(place_of(whole.holders[place]));
       if (whole.is_late_at(place)) late = bit(place_of(whole.holders[place]));

@@ -36,7 +36,7 @@ void CubeWork::look_up(std::size_t wanted, Time now, LookUp start) {
     Cube& cube = open_[at];
     const std::size_t before = cube.todo.size();
     const std::size_t at_hand = cube.has_answer(now) ? cube.pinned.size() : 0;
-    if (cube.pinned.empty()) cube.due_at = now + kLinger;
+    if (cube.pinned.empty()) cube.due_at = now + linger;
     if (before > 0) cube.reading += start(cube.todo, cube.pinned);
     todo_ -= before - cube.todo.size();
     wanted -= std::min(wanted, at_hand + before);
@@ -50,7 +50,7 @@ void CubeWork::arrive(const Arrival& arrival, Time now) {
   --cube->reading;
   switch (arrival.kind) {
     case Arrival::Kind::ready:
-      if (cube->pinned.empty()) cube->due_at = now + kLinger;
+      if (cube->pinned.empty()) cube->due_at = now + linger;
       return cube->pinned.push_back(arrival.extent);
     case Arrival::Kind::retry:  // Pins fill the cache.
       for (Cube& other : open_) other.due_at = now;

@@ -14,9 +14,6 @@ namespace microtome::node {
 
 class CubeWork {
  public:
-  // How long an extent stays pinned for the rest of its cube.
-  static constexpr Duration kLinger = 3ms;
-
   // Moves extents from the back of `todo` to `pinned`, or starts their reads. Returns how many reads.
   using LookUp =
       absl::FunctionRef<std::size_t(std::vector<ExtentId>& todo, std::vector<geometry::ExtentView>& pinned)>;
@@ -50,6 +47,8 @@ class CubeWork {
   [[nodiscard]] std::size_t todo() const { return todo_; }
   // When the first pin will have lingered for long enough.
   [[nodiscard]] std::optional<Time> due_at() const;
+
+  Duration linger = 3ms;  // How long an extent stays pinned for the rest of its cube.
 
  private:
   struct Cube {

@@ -167,9 +167,10 @@ Result<> TileSession::admit(wire::Ask ask) {
   if (decodes && ask.mode != wire::Ask::Mode::prefetch)
     popularity_ = extents_.count_ask(demand, needed, host_.now());
   const bool crowded = popularity_ >= ask.spreading.threshold;
-  if (!ask.spreading.lenders.empty() && !cubes) {
+  if (!ask.spreading.lenders.empty()) {
     demand.may_borrow = crowded;
-    demand.lenders = std::make_shared<const ops::Lenders>(ask);
+    demand.lenders = std::make_shared<const ops::Lenders>(ask, needed, leaf.on_cubes.get());
+    if (cubes) cubes->linger = kLoanLinger;
   }
   if (ask.mode == wire::Ask::Mode::prefetch) {
     if (decodes && host_.backlog() == 0) extents_.prefetch(demand, needed);

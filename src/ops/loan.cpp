@@ -18,13 +18,21 @@ std::uint32_t checksum(VersionId version, ExtentId extent, ByteView blob) {
 
 }  // namespace
 
-Lenders::Lenders(const wire::Ask& ask) : scan(ask.order.scan), nonce(ask.order.nonce) {
+// The two holders of a cube lend half of it each.
+Lenders::Lenders(const wire::Ask& ask, std::span<const ExtentId> extents, const CubeLeaf* cubes) : scan(ask.order.scan), nonce(ask.order.nonce) {
   MT_CHECK(ask.spreading.lenders.size() == ask.extents.size());
   std::vector<std::pair<ExtentId, Holders>> all;
   all.reserve(ask.extents.size());
   for (const auto& [first, second] : ask.spreading.lenders)
     all.emplace_back(ask.extents[all.size()], Holders{first, second});
   of.insert(all.begin(), all.end());
+  if (cubes == nullptr) return;
+  all.clear();
+  for (const ExtentId extent : extents) {
+    Holders& holders = all.emplace_back(extent, of.at(cubes->cube_of(extent))).second;
+    std::swap(holders[0], holders[mix64(extent) % 2]);
+  }
+  of = {all.begin(), all.end()};
 }
 
 Result<LoanJob::Terms> LoanJob::Terms::parse(ByteView parameters) {

@@ -18,7 +18,8 @@ namespace microtome::ops {
 // What a client has told a caching node of where its extents are.
 struct Lenders {
   Lenders() = default;
-  explicit Lenders(const wire::Ask& ask);
+  // `extents` are those that the ask needs. Without `cubes` they are the ones that it names.
+  Lenders(const wire::Ask& ask, std::span<const ExtentId> extents, const CubeLeaf* cubes);
 
   std::string scan;
   std::uint64_t nonce = 0;
