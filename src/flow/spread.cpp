@@ -44,9 +44,9 @@ double break_even(const Job& job) {
 
 }  // namespace
 
-Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
+Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped, std::span<const ExtentId> extents,
            std::span<const Token> tokens)
-    : salt_(salt), team_(std::move(team)) {
+    : salt_(salt), striped_(striped), team_(std::move(team)) {
   MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
   for (std::size_t index = 0; index < extents.size(); ++index) {
     if (tokens[index].cube) continue;
@@ -57,6 +57,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
   std::vector<Pile*> piles;
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
+  choose_lenders(piles);
   share_room(std::ranges::count_if(tokens, [](const Token& token) { return !token.cube; }), teams);
 
   for (Pile* pile : piles) {
@@ -69,7 +70,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::
     }
   }
   for (Pile* pile : piles) {
-    for (std::size_t number = 0; number < lots_for(pile->holders.size()); ++number) {
+    for (std::size_t number = 0; number < lots_for(pile->holders); ++number) {
       if (Lot& lot = pile->lots[number]; lot.seat == kNoSeat)
         give(lot, hashed_seat(pile->holders, number, lot.extents));
     }
@@ -82,9 +83,9 @@ void Deal::share_room(std::size_t extents, std::size_t teams) {
   const float mean = static_cast<float>(extents) / seats;
   std::vector<float> lent(team_.size());
   for (const auto& [key, pile] : piles_) {
-    for (Place place = 0, lot = 0; place < pile.holders.size(); ++place) {
+    for (Place place = 0; place < pile.holders.size(); ++place) {
       std::uint32_t count = 0;
-      for (; lot < lots_for(place + 1); ++lot) count += pile.lots[lot].extents;
+      for (const Lot& lot : pile.lots) count += lot.lender == place ? lot.extents : 0;
       if (const Seat seat = seat_of(pile.holders[place]); seat != kNoSeat)
         lent[seat] += static_cast<float>(count * teams) / mean;
     }
@@ -99,12 +100,45 @@ void Deal::share_room(std::size_t extents, std::size_t teams) {
   for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
 }
 
-std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) {
-  return (mix64(~std::uint64_t{extent}) >> 32) * lots_for(holders.size()) >> 32;
+// Every node that holds some of a unit has about as many of its lots.
+std::size_t Deal::lots_for(const Holders& holders) const {
+  return striped_ ? 1 + (kStripes * (holders.size() - 1)) : kLotsOfCopy * holders.size();
 }
 
-std::size_t Deal::lender_of(ExtentId extent, const Holders& holders) {
-  return divide_up(lot_of(extent, holders), kStripes);
+std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) const {
+  return (mix64(~std::uint64_t{extent}) >> 32) * lots_for(holders) >> 32;
+}
+
+Place Deal::usual_lender(std::size_t lot) const { return striped_ ? divide_up(lot, kStripes) : lot / kLotsOfCopy; }
+
+// A node that has several of the plane's whole cubes would lend far more than others, so its partners take
+// lots from it. Stripes are even enough.
+void Deal::choose_lenders(std::span<Pile* const> piles) {
+  boost::unordered_flat_map<NodeId, std::uint32_t> lent;
+  for (Pile* pile : piles) {
+    for (std::size_t number = 0; number < lots_for(pile->holders); ++number) {
+      Lot& lot = pile->lots[number];
+      lot.lender = usual_lender(number);
+      if (!striped_) lent[pile->holders[lot.lender]] += lot.extents;
+    }
+  }
+  static const bool even = std::getenv("NO_EVEN") == nullptr;
+  for (Pile* pile : striped_ || !even ? std::span<Pile* const>() : piles) {
+    const auto lent_by = [&](NodeId node) { return lent.at(node); };
+    for (Lot& lot : std::span(pile->lots).first(lots_for(pile->holders))) {
+      const NodeId least = std::ranges::min(pile->holders, {}, lent_by);
+      if (lent_by(least) + lot.extents >= lent_by(pile->holders[lot.lender])) continue;
+      lent.at(pile->holders[lot.lender]) -= lot.extents;
+      lent.at(least) += lot.extents;
+      lot.lender = pile->holders.index_of(least);
+    }
+  }
+}
+
+Place Deal::lender_of(ExtentId extent, const Holders& holders) const {
+  const std::size_t lot = lot_of(extent, holders);
+  const auto pile = piles_.find(key_of(holders));
+  return pile != piles_.end() ? pile->second.lots[lot].lender : usual_lender(lot);
 }
 
 std::uint64_t Deal::key_of(const Holders& holders) const {
@@ -125,7 +159,7 @@ Deal::Seat Deal::seat_of(NodeId node) const {
 // What one node lends of a unit tries the same seats in the same order. So loans are few and large, and nodes
 // need few connections to one another.
 Deal::Seat Deal::hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const {
-  std::uint64_t hash = mix64(salt_ + holders[0]) + holders[divide_up(lot, kStripes)];
+  std::uint64_t hash = mix64(salt_ + holders[0]) + holders[usual_lender(lot)];
   for (std::size_t tried = 0; tried < kHashedTries + team_.size(); ++tried) {
     hash = tried < kHashedTries ? mix64(hash) : hash + 1;
     if (const auto seat = static_cast<Seat>(hash % team_.size()); has_room(seat, extents)) return seat;
@@ -187,7 +221,8 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job.stats.extents);
   if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
-  const double paybacks = is_steerable(job) ? std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
+  static const double at = std::getenv("AT") ? std::atof(std::getenv("AT")) : 1;
+  const double paybacks = is_steerable(job) ? at * std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
                                             : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
@@ -202,11 +237,29 @@ void Spread::on_crowd(const Job& job, Time now) {
   hot_[job.order.nonce] = {kMaxCredit, now};
 }
 
+void Spread::on_held_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
+  const auto found = shared_.find(job.order.nonce);
+  const bool shared = found != shared_.end() && found->second.credit > 0;
+  static const double least = std::getenv("CLASS") ? std::atof(std::getenv("CLASS")) : 200;
+  const bool crowded = popularity >= least / (shared ? 2 * kHysteresis : 1);
+  if (job.striped || (!crowded && found == shared_.end())) return;
+  if (found == shared_.end())
+    boost::unordered::erase_if(shared_, [&](const auto& entry) { return now - entry.second.used_at > kLongestRest; });
+  Heat& heat = shared_[job.order.nonce];
+  const double part = static_cast<double>(extents) / job.stats.extents;
+  heat = {std::clamp(heat.credit + (crowded ? part : -part), 0.0, kMaxCredit), now};
+}
+
+bool Spread::is_shared(const Job& job, Time now) const {
+  const auto found = shared_.find(job.order.nonce);
+  return found != shared_.end() && found->second.credit > 0.25 && now - found->second.used_at <= kLongestRest;
+}
+
 void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
   const auto found = hot_.find(job.order.nonce);
   if (found == hot_.end()) return;
   const auto teams = static_cast<double>(teams_for(job.stats.extents));
-  const double paybacks = is_steerable(job) ? kAtOnceInTeam / kHysteresis : 1;
+  const double paybacks = is_steerable(job) ? (std::getenv("AT") ? std::atof(std::getenv("AT")) : 1) * kAtOnceInTeam / kHysteresis : 1;
   const bool crowded = popularity >= std::max(paybacks * break_even(job), kLeastCrowd / kHysteresis / teams);
   const double part = static_cast<double>(extents) / job.stats.extents;
   found->second = {std::min(kMaxCredit, found->second.credit + (crowded ? part : -part)), now};
@@ -231,7 +284,7 @@ std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const Ext
     Peer& peer = *team.emplace_back(&peers_[members_[at]]);
     peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
   }
-  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, extents, tokens);
+  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, job.striped, extents, tokens);
 }
 
 }  // namespace microtome::flow

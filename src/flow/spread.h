@@ -20,35 +20,38 @@ namespace microtome::flow {
 // the same extents make nearly the same deal, and the team caches an extent about once.
 class Deal {
  public:
-  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
+  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped, std::span<const ExtentId> extents,
        std::span<const Token> tokens);
 
-  // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
-  [[nodiscard]] static std::size_t lender_of(ExtentId extent, const Holders& holders);
+  // The index of the holder that lends the extent. 
+  [[nodiscard]] Place lender_of(ExtentId extent, const Holders& holders) const;
 
   // The node that cuts the extent for this job, or probably will for a later one. None if few nodes are well.
   [[nodiscard]] Peer* node_for(ExtentId extent, const Holders& holders) const;
 
  private:
-  // A unit's first copy is on one node, and each later copy is striped over about six.
-  static constexpr std::size_t kStripes = 6;
-  static constexpr std::size_t lots_for(std::size_t holders) { return 1 + (kStripes * (holders - 1)); }
-  static std::size_t lot_of(ExtentId extent, const Holders& holders);
+  static constexpr std::size_t kStripes = 6;  // Of each copy but the first, if they are striped.
+  static constexpr std::size_t kLotsOfCopy = 8;  // If they are whole.
 
   using Seat = std::uint8_t;  // A position in the team.
   static constexpr Seat kNoSeat = UINT8_MAX;
   // Extents that are dealt together. They have the same holders and the same lender.
   struct Lot {
-    std::uint32_t extents : 24 = 0;
+    std::uint32_t extents : 22 = 0;
+    std::uint32_t lender : 2 = 0;
     Seat seat : 8 = kNoSeat;
   };
   // All the extents that have the same holders.
   struct Pile {
     std::uint64_t key = 0;
     Holders holders;
-    std::array<Lot, 1 + (kStripes * (Holders::kMaxCopies - 1))> lots;
+    std::array<Lot, kLotsOfCopy * Holders::kMaxCopies> lots;
   };
 
+  [[nodiscard]] std::size_t lots_for(const Holders& holders) const;
+  [[nodiscard]] std::size_t lot_of(ExtentId extent, const Holders& holders) const;
+  [[nodiscard]] Place usual_lender(std::size_t lot) const;
+  void choose_lenders(std::span<Pile* const> piles);
   [[nodiscard]] std::uint64_t key_of(const Holders& holders) const;
   [[nodiscard]] bool has_room(Seat seat, std::uint32_t extents) const;
   [[nodiscard]] Seat seat_of(NodeId node) const;
@@ -58,6 +61,7 @@ class Deal {
   void give(Lot& lot, Seat seat);
 
   std::uint64_t salt_;
+  bool striped_;
   std::vector<Peer*> team_;  // In rising order.
   std::vector<float> room_;  // In extents, for each seat.
   boost::unordered_flat_map<std::uint64_t, Pile> piles_;
@@ -79,6 +83,10 @@ class Spread {
 
   // A holder has declined an ask of the job for its popularity.
   void on_crowd(const Job& job, Time now);
+  // An ask for so many of the job's extents has ended at a holder, and the job has no deal.
+  void on_held_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
+  // Whether the job's version has a class of viewers that is too small for a deal, but too large for the first holders.
+  [[nodiscard]] bool is_shared(const Job& job, Time now) const;
   // A caching node has ended an ask for so many of the job's extents.
   void on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
 
@@ -101,6 +109,7 @@ class Spread {
   Peers& peers_;
   const std::uint64_t seed_;
   std::vector<NodeId> members_;                         // In rising order.
+  boost::unordered_flat_map<std::uint64_t, Heat> shared_;
   boost::unordered_flat_map<std::uint64_t, Heat> hot_;  // By nonce.
 };
 
