@@ -160,6 +160,8 @@ Deal::Seat Deal::seat_of(NodeId node) const {
 // need few connections to one another.
 Deal::Seat Deal::hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const {
   std::uint64_t hash = mix64(salt_ + holders[0]) + holders[usual_lender(lot)];
+  static const int per = std::getenv("PER") ? std::atoi(std::getenv("PER")) : 2;
+  if (!striped_) hash = mix64(hash) + (lot % kLotsOfCopy / per);
   for (std::size_t tried = 0; tried < kHashedTries + team_.size(); ++tried) {
     hash = tried < kHashedTries ? mix64(hash) : hash + 1;
     if (const auto seat = static_cast<Seat>(hash % team_.size()); has_room(seat, extents)) return seat;
