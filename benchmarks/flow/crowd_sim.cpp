@@ -127,6 +127,7 @@ int main(int argc, char** argv) {
   app.add_option("--cut-cost", options.crowd_cut_cost, "Of the crowd's slices, over that of others");
   app.add_option("--handshake-us", handshake_us, "The CPU time at each end");
   app.add_flag("!--unconnected", options.viewers_connected, "Viewers start with no connections");
+  app.add_flag("!--striped", options.whole_cubes, "Layouts are as release 0.7 made them");
   app.add_flag("!--no-spread", options.spreads, "Only holders cut");
   app.add_flag("!--want-all", options.supersedes, "No slice is dropped for a newer one");
   app.add_option("--fault", fault)

@@ -91,6 +91,7 @@ class Job {
   std::size_t answer_cost = 0;   // The credit that an extent takes, in bytes. `split` may still change it.
   std::size_t memory_bytes = 0;  // What the job holds while it runs.
   std::size_t loan_cost = 0;     // The credit of a whole extent. With 0, only holders are asked.
+  bool striped = false;  // Only the first holders have whole units.
   bool salvages = false;         // If it cannot be whole, it still wants all that can be had.
   bool traced = false;
   bool behind = false;  // Meanwhile it gets no credit.

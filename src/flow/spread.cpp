@@ -31,6 +31,8 @@ constexpr Duration kPayback = 500ms;  // An extent stays in a moving plane for a
 constexpr double kAtOnce = 12;  // A loan that pays so many times in kPayback does so well within a frame.
 constexpr double kAtOnceInTeam = 5;  // Each team borrows for itself, so it too needs viewers: about 40.
 constexpr double kLeastCrowd = 80;   // Asks a second: about six viewers.
+constexpr double kLeastClass = 200;  // The same, of a crowd that is worth reading from every holder's disks.
+constexpr double kSharedCredit = 0.25;
 constexpr double kHysteresis = 2;
 constexpr double kMaxCredit = 5;
 constexpr Duration kLongestRest = 5s;
@@ -44,9 +46,9 @@ double break_even(const Job& job) {
 
 }  // namespace
 
-Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
+Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped, std::span<const ExtentId> extents,
            std::span<const Token> tokens)
-    : salt_(salt), team_(std::move(team)) {
+    : salt_(salt), striped_(striped), team_(std::move(team)) {
   MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
   for (std::size_t index = 0; index < extents.size(); ++index) {
     if (tokens[index].cube) continue;
@@ -99,12 +101,18 @@ void Deal::share_room(std::size_t extents, std::size_t teams) {
   for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
 }
 
-std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) {
+std::size_t Deal::lots_for(std::size_t holders) const {
+  return striped_ ? 1 + (kStripes * (holders - 1)) : kLotsOfCopy * holders;
+}
+
+std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) const {
   return (mix64(~std::uint64_t{extent}) >> 32) * lots_for(holders.size()) >> 32;
 }
 
-std::size_t Deal::lender_of(ExtentId extent, const Holders& holders) {
-  return divide_up(lot_of(extent, holders), kStripes);
+Place Deal::lender_of_lot(std::size_t lot) const { return striped_ ? divide_up(lot, kStripes) : lot / kLotsOfCopy; }
+
+Place Deal::lender_of(ExtentId extent, const Holders& holders) const {
+  return lender_of_lot(lot_of(extent, holders));
 }
 
 std::uint64_t Deal::key_of(const Holders& holders) const {
@@ -123,9 +131,11 @@ Deal::Seat Deal::seat_of(NodeId node) const {
 }
 
 // What one node lends of a unit tries the same seats in the same order. So loans are few and large, and nodes
-// need few connections to one another.
+// need few connections to one another. Half of a cube would overflow many seats, and clients would differ
+// over which, so a whole copy is dealt in quarters.
 Deal::Seat Deal::hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const {
-  std::uint64_t hash = mix64(salt_ + holders[0]) + holders[divide_up(lot, kStripes)];
+  std::uint64_t hash = mix64(salt_ + holders[0]) + holders[lender_of_lot(lot)];
+  if (!striped_) hash = mix64(hash) + (lot % kLotsOfCopy / 2);
   for (std::size_t tried = 0; tried < kHashedTries + team_.size(); ++tried) {
     hash = tried < kHashedTries ? mix64(hash) : hash + 1;
     if (const auto seat = static_cast<Seat>(hash % team_.size()); has_room(seat, extents)) return seat;
@@ -182,7 +192,7 @@ std::size_t Spread::teams_for(std::size_t extents) const {
 }
 
 std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents,
-                                   Duration waited) const {
+                                   Duration waited, Time now) const {
   if (!may_spread(job)) return 0;
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job.stats.extents);
@@ -191,15 +201,33 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
                                             : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
-  return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, paybacks * break_even(job)}));
+  // Once all of a class share the holders, each of those sees only half of it.
+  const double seen = is_shared(job, now) && shared_.at(job.order.nonce).credit > kMaxCredit - 1 ? 0.5 : 1;
+  return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, seen * paybacks * break_even(job)}));
 }
 
 std::uint32_t Spread::borrow_from(const Job& job) { return static_cast<std::uint32_t>(break_even(job)); }
 
-void Spread::on_crowd(const Job& job, Time now) {
-  boost::unordered::erase_if(hot_,
-                             [&](const auto& entry) { return now - entry.second.used_at > kLongestRest; });
-  hot_[job.order.nonce] = {kMaxCredit, now};
+Spread::Heat& Spread::heat_of(Heats& heats, const Job& job, Time now) {
+  boost::unordered::erase_if(heats, [&](const auto& entry) { return now - entry.second.used_at > kLongestRest; });
+  return heats[job.order.nonce];
+}
+
+void Spread::on_crowd(const Job& job, Time now) { heat_of(hot_, job, now) = {kMaxCredit, now}; }
+
+// Sharing a striped copy would cost a message for each stripe.
+void Spread::on_held_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
+  const bool crowded = popularity >= kLeastClass / (is_shared(job, now) ? 2 * kHysteresis : 1);
+  if (job.striped || !may_spread(job) || (!crowded && !shared_.contains(job.order.nonce))) return;
+  Heat& heat = heat_of(shared_, job, now);
+  const double part = static_cast<double>(extents) / job.stats.extents;
+  heat = {std::clamp(heat.credit + (crowded ? part : -part), 0.0, kMaxCredit), now};
+}
+
+bool Spread::is_shared(const Job& job, Time now) const {
+  const auto found = may_spread(job) ? shared_.find(job.order.nonce) : shared_.end();
+  return found != shared_.end() && found->second.credit > kSharedCredit &&
+         now - found->second.used_at <= kLongestRest;
 }
 
 void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
@@ -231,7 +259,7 @@ std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const Ext
     Peer& peer = *team.emplace_back(&peers_[members_[at]]);
     peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
   }
-  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, extents, tokens);
+  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, job.striped, extents, tokens);
 }
 
 }  // namespace microtome::flow

@@ -20,20 +20,18 @@ namespace microtome::flow {
 // the same extents make nearly the same deal, and the team caches an extent about once.
 class Deal {
  public:
-  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, std::span<const ExtentId> extents,
+  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped, std::span<const ExtentId> extents,
        std::span<const Token> tokens);
 
   // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
-  [[nodiscard]] static std::size_t lender_of(ExtentId extent, const Holders& holders);
+  [[nodiscard]] Place lender_of(ExtentId extent, const Holders& holders) const;
 
   // The node that cuts the extent for this job, or probably will for a later one. None if few nodes are well.
   [[nodiscard]] Peer* node_for(ExtentId extent, const Holders& holders) const;
 
  private:
-  // A unit's first copy is on one node, and each later copy is striped over about six.
-  static constexpr std::size_t kStripes = 6;
-  static constexpr std::size_t lots_for(std::size_t holders) { return 1 + (kStripes * (holders - 1)); }
-  static std::size_t lot_of(ExtentId extent, const Holders& holders);
+  static constexpr std::size_t kStripes = 6;     // Of each copy but the first, if they are striped.
+  static constexpr std::size_t kLotsOfCopy = 8;  // If they are whole.
 
   using Seat = std::uint8_t;  // A position in the team.
   static constexpr Seat kNoSeat = UINT8_MAX;
@@ -46,9 +44,12 @@ class Deal {
   struct Pile {
     std::uint64_t key = 0;
     Holders holders;
-    std::array<Lot, 1 + (kStripes * (Holders::kMaxCopies - 1))> lots;
+    std::array<Lot, kLotsOfCopy * Holders::kMaxCopies> lots;
   };
 
+  [[nodiscard]] std::size_t lots_for(std::size_t holders) const;
+  [[nodiscard]] std::size_t lot_of(ExtentId extent, const Holders& holders) const;
+  [[nodiscard]] Place lender_of_lot(std::size_t lot) const;
   [[nodiscard]] std::uint64_t key_of(const Holders& holders) const;
   [[nodiscard]] bool has_room(Seat seat, std::uint32_t extents) const;
   [[nodiscard]] Seat seat_of(NodeId node) const;
@@ -58,6 +59,7 @@ class Deal {
   void give(Lot& lot, Seat seat);
 
   std::uint64_t salt_;
+  bool striped_;
   std::vector<Peer*> team_;  // In rising order.
   std::vector<float> room_;  // In extents, for each seat.
   boost::unordered_flat_map<std::uint64_t, Pile> piles_;
@@ -73,12 +75,17 @@ class Spread {
   // The popularity from which a holder is to decline an ask for so many of the job's extents. 0 is never.
   // The client's oldest open ask has `waited` so long.
   [[nodiscard]] std::uint32_t decline_from(const Job& job, const Peer& holder, std::size_t extents,
-                                           Duration waited) const;
+                                           Duration waited, Time now) const;
   // The popularity from which a copy on a caching node pays for its transfer.
   [[nodiscard]] static std::uint32_t borrow_from(const Job& job);
 
   // A holder has declined an ask of the job for its popularity.
   void on_crowd(const Job& job, Time now);
+  // A holder has ended an ask for so many extents of a job that has no deal.
+  void on_held_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
+  // Whether the job's version has so many viewers on one plane that all holders should serve them. That moves
+  // nothing between nodes, so it suits a far smaller crowd than a deal does.
+  [[nodiscard]] bool is_shared(const Job& job, Time now) const;
   // A caching node has ended an ask for so many of the job's extents.
   void on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
 
@@ -89,11 +96,14 @@ class Spread {
 
  private:
   struct Heat {
-    // In jobs. It rises while caching nodes see a crowd and falls while they do not. At 0 the version cools.
+    // In jobs. It rises while nodes see a crowd and falls while they do not. At 0 the version cools.
     double credit = 0;
     Time used_at;
   };
 
+  using Heats = boost::unordered_flat_map<std::uint64_t, Heat>;  // By nonce.
+
+  static Heat& heat_of(Heats& heats, const Job& job, Time now);
   [[nodiscard]] bool may_spread(const Job& job) const;
   [[nodiscard]] bool is_steerable(const Job& job) const;
   [[nodiscard]] std::size_t teams_for(std::size_t extents) const;
@@ -101,7 +111,8 @@ class Spread {
   Peers& peers_;
   const std::uint64_t seed_;
   std::vector<NodeId> members_;                         // In rising order.
-  boost::unordered_flat_map<std::uint64_t, Heat> hot_;  // By nonce.
+  Heats shared_;
+  Heats hot_;
 };
 
 }  // namespace microtome::flow

@@ -15,6 +15,7 @@ VersionJob::VersionJob(Version version, std::string operation, ByteView paramete
     : version_(std::move(version)) {
   order = {std::move(operation), std::string(text_of(parameters)), version_->record.claim(),
            version_->record.nonce};
+  striped = !version_->record.layout.whole;
 }
 
 std::vector<flow::Route> OpenVersion::route(std::span<const ExtentId> extents) const {

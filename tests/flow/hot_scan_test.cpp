@@ -30,8 +30,9 @@ void expect_no_errors(const SimSite& site) {
 }
 
 TEST(HotScan, OverwhelmsItsHoldersUnlessItIsSpread) {
-  for (const bool spreads : {false, true}) {
+  for (const auto& [spreads, whole] : {std::pair{false, false}, {true, false}, {true, true}}) {
     SiteOptions options = small_site(1, 1400ms);
+    options.whole_cubes = whole;
     options.spreads = spreads;
     SimSite site(options);
     site.run_until(2500ms);
@@ -67,6 +68,7 @@ TEST(HotScan, ASmallCrowdOnSlowLinksIsSpreadFromItsSecondSlice) {
   std::size_t dealt = 0;
   for (std::uint64_t seed = 5; seed <= 10; ++seed) {
     SiteOptions options = small_site(seed, 1900ms);
+    options.whole_cubes = false;
     options.width = 640;
     options.coarseness = 2;
     options.node_bytes_per_s = 20e6;
@@ -126,6 +128,7 @@ TEST(HotScan, HoldersServeItWhenLoansAreLostOrDamaged) {
   for (const bool lost : {false, true}) {
     SiteOptions options = small_site(5, 1400ms);
     options.viewers = 16;
+    options.whole_cubes = !lost;
     SimSite site(options);
     lost ? site.cut_nodes_apart() : site.damage_loans(2);
     site.run_until(4s);
@@ -206,6 +209,25 @@ TEST(HotScan, ACrowdIsNotSpreadOverTeamsThatWouldEachHaveFewViewers) {
   EXPECT_EQ(site.totals.borrowed, 0);
 }
 
+// The first holders cannot bear this class, and loans would not pay for it.
+TEST(HotScan, AClassIsSharedAmongTheHoldersOfWholeCubesAndBorrowsNothing) {
+  SimSite site({.viewers = 107, .node_bytes_per_s = 200e6, .supersedes = true, .coarseness = 4, .crowd_from = 250ms, .length = 1s});
+  site.run_until(2s);
+  EXPECT_EQ(site.totals.borrowed, 0);
+  EXPECT_LT(site.wait_ms(0.99, true, 600ms, 1s), 30);
+}
+
+TEST(HotScan, TheHoldersOfAWholeCubeLendEqualPartsOfIt) {
+  Peer peer;
+  for (const Holders holders : {Holders{1, 2}, Holders{1, 2, 3}}) {
+    const Deal deal(0, {&peer}, 1, false, {}, {});
+    std::array<double, Holders::kMaxCopies> lent{};
+    for (ExtentId extent = 0; extent < 3000; ++extent) ++lent.at(deal.lender_of(extent, holders));
+    for (Place place = 0; place < holders.size(); ++place)
+      EXPECT_NEAR(lent.at(place) * static_cast<double>(holders.size()), 3000, 200);
+  }
+}
+
 TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
   SiteOptions options = site_of_people(22);
   options.width = 640;
@@ -214,6 +236,20 @@ TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
   options.ct_step = 0.5;
   const double p99_ms = onset_p99_ms(options, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 200), "p99_ms");
+}
+
+// With stripes, the same crowd has a p99 of under 100 ms.
+TEST(KnownIssues, ACrowdOnSlowLinksSettlesAsSoonOnWholeCubesAsOnStripes) {
+  SiteOptions options = small_site(7, 1900ms);
+  options.width = 640;
+  options.coarseness = 2;
+  options.node_bytes_per_s = 20e6;
+  options.ct_step = 0.5;
+  SimSite site(options);
+  site.run_until(4s);
+  expect_no_errors(site);
+  const double p99_ms = site.wait_ms(0.99, true, 1400ms, 1900ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 100), "p99_ms");
 }
 
 TEST(KnownIssues, ACrowdsStartBarelySlowsOtherViewers) {

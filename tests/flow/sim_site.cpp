@@ -540,7 +540,7 @@ ops::Version SimSite::make_version(const std::string& name, const Dims& dims) {
   record.info.volume.type = VoxelType::uint16;
   record.info.levels = 1;
   record.nonce = random_.next();
-  record.layout = catalog::founded_on(members, options_.copies);
+  record.layout = catalog::founded_on(members, options_.copies, options_.whole_cubes);
   return versions_[record.id()] = std::make_shared<const ops::OpenVersion>(record);
 }
 

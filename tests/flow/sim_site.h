@@ -40,6 +40,7 @@ struct SiteOptions {
   // If not 0, the hosts are shifting ones, which take so many times as much as the measured ones did.
   double slow_machines = 0;
   std::size_t copies = 2;
+  bool whole_cubes = true;
   bool spreads = true;
   bool supersedes = false;  // As people's viewers do. Otherwise every slice is wanted, however late.
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
