@@ -59,6 +59,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool 
   std::vector<Pile*> piles;
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
+  choose_lenders(piles);
   share_room(std::ranges::count_if(tokens, [](const Token& token) { return !token.cube; }), teams);
 
   for (Pile* pile : piles) {
@@ -78,15 +79,44 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool 
   }
 }
 
+// A node with several of the plane's whole cubes would lend far more than others, so its partners take lots
+// from it. Stripes are even enough.
+void Deal::choose_lenders(std::span<Pile* const> piles) {
+  static const int passes = std::getenv("EVEN") ? std::atoi(std::getenv("EVEN")) : 0;
+  static const float first = std::getenv("FIRST") ? std::atof(std::getenv("FIRST")) : 0;
+  boost::unordered_flat_map<NodeId, float> lent;
+  for (Pile* pile : piles) {
+    for (std::size_t number = 0; number < lots_for(pile->holders.size()); ++number) {
+      Lot& lot = pile->lots[number];
+      lot.lender = lender_of_lot(number);
+      if (!striped_) lent[pile->holders[lot.lender]] += static_cast<float>(lot.extents);
+      if (!striped_) lent[pile->holders[0]] += first * static_cast<float>(lot.extents);
+    }
+  }
+  if (striped_) return;
+  const auto lent_by = [&](NodeId node) { return lent.at(node); };
+  for (int pass = 0; pass < passes; ++pass)
+  for (Pile* pile : piles) {
+    for (Lot& lot : std::span(pile->lots).first(lots_for(pile->holders.size()))) {
+      const NodeId least = std::ranges::min(pile->holders, {}, lent_by);
+      const auto extents = static_cast<float>(lot.extents);
+      if (lent_by(least) + extents >= lent_by(pile->holders[lot.lender])) continue;
+      lent.at(pile->holders[lot.lender]) -= extents;
+      lent.at(least) += extents;
+      lot.lender = pile->holders.index_of(least);
+    }
+  }
+}
+
 // After a jump, every slice waits for the links of the nodes that lend most.
 void Deal::share_room(std::size_t extents, std::size_t teams) {
   const auto seats = static_cast<float>(team_.size());
   const float mean = static_cast<float>(extents) / seats;
   std::vector<float> lent(team_.size());
   for (const auto& [key, pile] : piles_) {
-    for (Place place = 0, lot = 0; place < pile.holders.size(); ++place) {
+    for (Place place = 0; place < pile.holders.size(); ++place) {
       std::uint32_t count = 0;
-      for (; lot < lots_for(place + 1); ++lot) count += pile.lots[lot].extents;
+      for (const Lot& lot : pile.lots) count += lot.lender == place ? lot.extents : 0;
       if (const Seat seat = seat_of(pile.holders[place]); seat != kNoSeat)
         lent[seat] += static_cast<float>(count * teams) / mean;
     }
@@ -112,7 +142,9 @@ std::size_t Deal::lot_of(ExtentId extent, const Holders& holders) const {
 Place Deal::lender_of_lot(std::size_t lot) const { return striped_ ? divide_up(lot, kStripes) : lot / kLotsOfCopy; }
 
 Place Deal::lender_of(ExtentId extent, const Holders& holders) const {
-  return lender_of_lot(lot_of(extent, holders));
+  const std::size_t lot = lot_of(extent, holders);
+  const auto pile = piles_.find(key_of(holders));
+  return pile != piles_.end() ? pile->second.lots[lot].lender : lender_of_lot(lot);
 }
 
 std::uint64_t Deal::key_of(const Holders& holders) const {
@@ -202,7 +234,7 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
   // Once all of a class share the holders, each of those sees only half of it.
-  const double seen = is_shared(job, now) && shared_.at(job.order.nonce).credit > kMaxCredit - 1 ? 0.5 : 1;
+  const double seen = is_shared(job, now) && shared_.at(job.order.nonce).credit > kMaxCredit - 1 ? 0.7 : 1;
   return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, seen * paybacks * break_even(job)}));
 }
 

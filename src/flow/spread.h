@@ -37,7 +37,8 @@ class Deal {
   static constexpr Seat kNoSeat = UINT8_MAX;
   // Extents that are dealt together. They have the same holders and the same lender.
   struct Lot {
-    std::uint32_t extents : 24 = 0;
+    std::uint32_t extents : 22 = 0;
+    std::uint32_t lender : 2 = 0;  // A Place.
     Seat seat : 8 = kNoSeat;
   };
   // All the extents that have the same holders.
@@ -55,6 +56,7 @@ class Deal {
   [[nodiscard]] Seat seat_of(NodeId node) const;
   [[nodiscard]] Seat hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const;
   [[nodiscard]] Seat dealt_seat(const Holders& holders, std::size_t lot) const;
+  void choose_lenders(std::span<Pile* const> piles);
   void share_room(std::size_t extents, std::size_t teams);
   void give(Lot& lot, Seat seat);
 
