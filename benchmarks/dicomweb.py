@@ -7,6 +7,8 @@ dicomweb.py [--token TOKEN] [--ca FILE] ROOT_URL...
 import argparse
 import http.client
 import json
+import os
+import random
 import ssl
 import time
 import zlib
@@ -58,6 +60,8 @@ def read_series(server: Server, pool: ProcessPoolExecutor) -> list[list[int]]:
     described = time.perf_counter()
     images.sort(key=lambda image: float(image["00200032"]["Value"][2]))
     frames = [f"{series}/instances/{image['00080018']['Value'][0]}/frames/1" for image in images]
+    if os.environ.get("SHUFFLE"):
+        random.Random(1).shuffle(frames)
     checksums = list(pool.map(server.checksums, [frames[k::CONNECTIONS] for k in range(CONNECTIONS)]))
     framed = time.perf_counter()
     files, room, size = server.get(server.connect(), series, FILES), bytearray(1 << 20), 0

@@ -58,6 +58,41 @@ Box box_of(const Images& images) {
   return {{0, 0, images.first}, {dims[0], dims[1], images.count}};
 }
 
+// A trial: the frames of one extent's depth share a read. It keeps each token's last few, with no expiry, so
+// it is not fit for use. See journal/dicomweb.md.
+class Slabs {
+ public:
+  using Done = std::function<void(Result<Reply>)>;
+
+  // Returns whether the caller must read the slab, and then call `fill`.
+  bool await(const std::string& key, Done done) {
+    const std::scoped_lock lock(mutex_);
+    const auto [slab, fresh] = slabs_.try_emplace(key);
+    if (slab->second.read) return done(*slab->second.read), false;
+    slab->second.waiters.push_back(std::move(done));
+    return fresh;
+  }
+
+  void fill(const std::string& key, const Result<Reply>& read) {
+    const std::scoped_lock lock(mutex_);
+    slabs_[key].read = read;
+    for (const Done& done : std::exchange(slabs_[key].waiters, {})) done(read);
+    filled_.push_back(key);
+    if (filled_.size() <= 4) return;
+    slabs_.erase(filled_.front());
+    filled_.pop_front();
+  }
+
+ private:
+  struct Slab {
+    std::optional<Result<Reply>> read;
+    std::vector<Done> waiters;
+  };
+  std::mutex mutex_;
+  std::map<std::string, Slab> slabs_;
+  std::deque<std::string> filled_;
+};
+
 // One file after another, as pieces of a body. Each series is read as a download is.
 class Files {
  public:
@@ -164,7 +199,10 @@ Async<Result<Reply>> send_metadata(Call call, std::vector<Images> wanted) {
 Async<Result<Reply>> send_frame(Call call, Images wanted) {
   const Parts parts("application/octet-stream");
   if (!parts.suit(call.request.accept)) co_return parts.refuse();
-  const Box box = box_of(wanted);
+  static Slabs slabs;
+  const std::uint32_t first = wanted.first - (wanted.first % geometry::kExtentStep);
+  const Box box = box_of(
+      {wanted.series, first, std::min<std::uint32_t>(geometry::kExtentStep, wanted.series.planes() - first)});
   const geometry::Selection plane{0, box.start, box.size, {1, 1, 1}, wanted.series.frame()};
   const ops::BoxOrder order{.version = wanted.series.scan().version,
                             .select = [plane](const ScanInfo&) { return plane; },
@@ -173,8 +211,14 @@ Async<Result<Reply>> send_frame(Call call, Images wanted) {
   request.path = {"v1", "scans", wanted.series.scan().name};
   SliceOrder placed = MT_CO_TRY(
       co_await box_order({request, call.readers, call.connection, call.commons}, order, box.voxels()));
-  Reply pixels =
-      MT_CO_TRY(co_await read_box(call.commons, call.readers, call.connection, std::move(placed), {}));
+  const std::string key = fmt::format("{} {} {}", wanted.series.uid(), first, call.request.token);
+  Future<Result<Reply>> slab(co_await own_executor());
+  if (slabs.await(key, slab.setter()))
+    slabs.fill(key, co_await read_box(call.commons, call.readers, call.connection, std::move(placed), {}));
+  Reply pixels = MT_CO_TRY(co_await slab.get());
+  pixels.lease = nullptr;
+  pixels.body =
+      pixels.body.subspan((wanted.first - first) * wanted.series.plane_bytes(), wanted.series.plane_bytes());
   Reply reply = text_reply(parts.before_each());
   reply.content_type = parts.content_type();
   reply.more_bytes = pixels.body.size() + parts.after(true).size();
