@@ -59,7 +59,9 @@ template <class T, std::size_t kCount>
 HWY_INLINE void deinterleave(const std::byte* packed, std::size_t count, Lanes<kCount> lanes) {
   std::size_t i = 0;
   for (; i + kWordLanes <= count; i += kWordLanes) {
-    const T* const in = reinterpret_cast<const T*>(packed) + (i * kCount);
+    HWY_ALIGN std::array<T, kCount * kWordLanes> aligned;  // A plain blob's voxels may have any alignment.
+    std::memcpy(aligned.data(), packed + (i * kCount * sizeof(T)), sizeof aligned);
+    const T* const in = aligned.data();
     std::array<hn::Vec<std::remove_const_t<decltype(kPacked<T>)>>, kCount> values;
     if constexpr (kCount == 1) values[0] = hn::LoadU(kPacked<T>, in);
     if constexpr (kCount == 2) hn::LoadInterleaved2(kPacked<T>, in, values[0], values[1]);
