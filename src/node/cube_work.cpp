@@ -76,7 +76,8 @@ geometry::Work CubeWork::cut(Cube& cube, std::size_t count, Bytes& out) {
   const bool last = cube.complete() && cube.refusal == 0 && count == cube.pinned.size();
   const std::size_t start = out.size();
   out.put(wire::Answer{});
-  out.put(wire::PieceHead{static_cast<std::uint16_t>(cube.extents.size()), last});
+  out.put(wire::PieceHead{static_cast<std::uint16_t>(cube.extents.size()), last,
+                          static_cast<std::uint16_t>(given.size())});
   const Result<geometry::Work> work =
       leaf_->cut(cube.name, given, cube.begun ? std::span<const ExtentId>() : cube.extents, out);
   out.patch(start,

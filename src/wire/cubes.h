@@ -14,6 +14,7 @@ inline constexpr std::size_t kMaxCubes = 1024;  // In one ask.
 struct PieceHead {
   std::uint16_t extents = 0;  // That the whole cube needs.
   std::uint16_t last = 0;     // Not 0 if the pieces so far make the cube whole.
+  std::uint16_t brought = 0;  // Those of the extents that this piece was cut from.
 };
 
 }  // namespace microtome::wire

@@ -68,6 +68,13 @@ TEST_P(Cubes, LeaveOnlyWhatASlowDiskDeclines) {
   EXPECT_EQ(latest->stats.moved_extents, extents_of_node() / 4);
 }
 
+TEST_P(Cubes, AreTracedPieceByPiece) {
+  node.slow_disk = true;
+  cluster->prepare = [](Job& job) { job.traced = true; };
+  expect_whole(slice());
+  EXPECT_EQ(latest->traced_extents, kCube * kCubes);
+}
+
 TEST_P(Cubes, AreWholeThoughEachHolderHasLostSomeExtents) {
   for (NodeId each = 0; each < cluster->nodes.size(); ++each) {
     cluster->nodes[each].has_lost = [this, each](ExtentId extent) {

@@ -277,6 +277,8 @@ class SimCluster::SimJob : public Job {
     record_->outcome = std::move(outcome);
     record_->ended = cluster_.now;
     record_->stats = stats;
+    for (const Span& span : trace)
+      record_->traced_extents += std::string_view(span.stage) == "extract" ? span.extents : 0;
     ++record_->finishes;
   }
 

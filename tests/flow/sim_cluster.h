@@ -21,6 +21,7 @@ struct Record {
   std::map<ExtentId, int> merges;
   std::set<ExtentId> tiles;  // The extents that came by themselves.
   int pieces = 0;
+  std::size_t traced_extents = 0;
   std::optional<Result<>> outcome;
   int finishes = 0;
   int steps = 0;
