@@ -48,7 +48,7 @@ Load read_load(store::Store& store) {
 }
 
 // A session on a real connection.
-class SocketSession : public wire::Session, TileSession::Host {
+class SocketSession : public wire::Session, SessionHost {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
                 flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
@@ -61,7 +61,7 @@ class SocketSession : public wire::Session, TileSession::Host {
                 session_->take_turn();
                 count_busy_time(connection_.loop());
               }),
-        session_(std::make_shared<TileSession>(static_cast<Host&>(*this), principal, extents,
+        session_(std::make_shared<TileSession>(static_cast<SessionHost&>(*this), principal, extents,
                                                ops::all_operations(), pass_key)) {}
 
   Result<> on_frame(wire::Kind kind, ByteView body) override {

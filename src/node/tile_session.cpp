@@ -1,14 +1,10 @@
 #include "node/tile_session.h"
 
-#include <atomic>
 #include <ranges>
 
 #include "base/metrics.h"
-#include "catalog/record.h"
 #include "geometry/extent.h"
 #include "node/load.h"
-#include "ops/loan.h"
-#include "wire/audit.h"
 
 namespace microtome::node {
 namespace {
@@ -21,8 +17,7 @@ constexpr std::size_t kTurnBytes = 256 * kKiB;
 constexpr std::int64_t kMuchUnsent = 32 * kMiB;
 constexpr Work kFrameWork = 48'000;
 constexpr std::size_t kFrameExtents = 56;
-constexpr Work kLeastWork = 256;    // What an extent costs however small its answer is.
-constexpr Work kCopyWork = 40'000;  // To encrypt and send a blob.
+constexpr Work kLeastWork = 256;  // What an extent costs however small its answer is.
 constexpr std::size_t kMaxReading = 768;
 constexpr std::size_t kMaxBlobDepth = 128;  // A hard disk needs many reads in its queue, to join them.
 constexpr std::int64_t kMaxNodeBlobs = 1024;
@@ -49,10 +44,6 @@ struct Meters {
   metrics::Number& bounced =
       metrics::number("tiles_bounced_total", "Tiles declined, for the other holder to send.");
   metrics::Number& bytes = metrics::number("tile_bytes_total", "Bytes of tiles sent.");
-  metrics::Number& dropped =
-      metrics::number("slices_dropped_total", "Slices that viewers skipped because the cluster was busy.");
-  metrics::Number& background = metrics::number(
-      "background_extents_total", "Extents asked for by exports, boxes, repair and other background work.");
   metrics::Histogram& turn =
       metrics::histogram("cut_turn_seconds", "The length of one client's turn on a core.");
   metrics::Histogram& ask = metrics::histogram("ask_seconds", "From an ask to its last tile.");
@@ -66,11 +57,6 @@ Meters& meters() {
 // A stalled client keeps its last turn's bytes, so turns, frames and pieces shrink once many have stalled.
 bool many_have_stalled() { return meters().unsent > kMuchUnsent; }
 std::size_t shrunk(std::size_t amount) { return many_have_stalled() ? amount / 4 : amount; }
-
-std::uint64_t next_client() {
-  static std::atomic<std::uint64_t> count = 0;
-  return ++count;
-}
 
 // A session has a buffer only while it builds a reply, so the few that there are stay in the CPU's cache.
 constexpr std::size_t kMostSpareBuffers = 8;
@@ -92,16 +78,12 @@ std::uint32_t micros(Duration duration) {
 
 std::int64_t tiles_cut() { return meters().tiles; }
 
-TileSession::TileSession(Host& host, wire::Principal principal, Extents& extents,
+TileSession::TileSession(SessionHost& host, wire::Principal principal, Extents& extents,
                          const ops::Operations& operations, std::string pass_key)
     : host_(host),
-      principal_(std::move(principal)),
       extents_(extents),
-      operations_(operations),
-      pass_key_(std::move(pass_key)),
-      client_(next_client()),
-      blob_depth_(kMaxBlobDepth),
-      account_(account_of(principal_.name)) {}
+      intake_(host, std::move(principal), extents, operations, std::move(pass_key)),
+      blob_depth_(kMaxBlobDepth) {}
 
 TileSession::~TileSession() {
   while (!tasks_.empty()) drop(tasks_.begin());
@@ -119,7 +101,7 @@ Result<> TileSession::on_frame(wire::Kind kind, ByteView body) {
   } else if (kind == wire::Kind::ask) {
     wire::Ask ask = MT_TRY(wire::Ask::parse(body));
     const std::uint32_t id = ask.id;
-    if (const Result<> admitted = admit(std::move(ask)); !admitted) {
+    if (const Result<> admitted = add_task(std::move(ask)); !admitted) {
       Bytes frame;
       wire::Failure{id, admitted.error()}.append_to(frame);
       host_.send(frame.view());
@@ -131,87 +113,39 @@ Result<> TileSession::on_frame(wire::Kind kind, ByteView body) {
   return {};
 }
 
-Result<> TileSession::admit(wire::Ask ask) {
-  const wire::Order& order = ask.order;
-  const std::string_view name = catalog::claimed_name(order.scan);
-  if (const Result<> allowed = principal_.may_touch(name); !allowed) {
-    wire::audit_refusal(principal_, fmt::format("{} of {}", dump(order.operation), dump(name)),
-                        allowed.error());
-    return allowed;
-  }
-  if (ask.remarks.dropped > 0) {
-    meters().dropped += ask.remarks.dropped;
-    account_->dropped_slices += ask.remarks.dropped;
-  }
-  if (ask.remarks.lag_percent) host_.on_lag(*ask.remarks.lag_percent);
-  MT_TRY(wire::check_revision(order.needs));
-  if (ask.mode > wire::Ask::Mode::prefetch) return fail(Code::invalid, "an ask has an unknown mode");
-  MT_TRY(long_orders_.resolve(ask.id, ask.order));
-  const auto operation = operations_.find(order.operation);
-  if (operation == operations_.end())
-    return fail(Code::invalid, "unknown operation {}", dump(order.operation));
-  if (ask.extents.empty()) return fail(Code::invalid, "an ask needs an extent");
-  ops::Leaf leaf = MT_TRY(operation->second(bytes_of(order.parameters)));
-  if (order.nonce != last_version_.nonce || order.scan != last_version_.scan) {
-    const auto key = principal_.is_node() ? std::nullopt : std::optional<std::string_view>(pass_key_);
-    const VersionId id = MT_TRY(catalog::identify(order.scan, order.nonce, key));
-    last_version_ = {order.scan, order.nonce, id};
-  }
-  if (principal_.limited()) MT_TRY(host_.check_name(name, last_version_.id));
-  const bool background = order.background;
-  Demand demand{last_version_.id,
-                leaf.type,
-                ask.mode == wire::Ask::Mode::must_answer,
-                client_,
-                task_number(next_task_++, background),
-                weak_from_this()};
-  demand.bulk = background;
-  std::vector<ExtentId> listed;
-  std::unique_ptr<CubeWork> cubes;
-  if (leaf.on_cubes) cubes = MT_TRY(CubeWork::list(leaf.on_cubes, extents_, ask.extents, listed));
-  const std::span<const ExtentId> needed = cubes ? listed : ask.extents;
-  const bool decodes = !leaf.on_blob;
-  if (decodes && ask.mode != wire::Ask::Mode::prefetch)
-    popularity_ = extents_.count_ask(demand, needed, host_.now());
-  const bool crowded = popularity_ >= ask.spreading.threshold;
-  if (!ask.spreading.lenders.empty() && !cubes) {
-    demand.may_borrow = crowded;
-    demand.lenders = std::make_shared<const ops::Lenders>(ask);
-  }
-  if (ask.mode == wire::Ask::Mode::prefetch) {
-    if (decodes && host_.backlog() == 0) extents_.prefetch(demand, needed);
-    return {};
-  }
-  std::size_t queued = needed.size();
+bool TileSession::has_room(std::size_t extents) {
   for (auto& [id, task] : tasks_) {
     if (task.todo.capacity() > 2 * task.todo.size()) task.todo.shrink_to_fit();
-    queued += task.to_look_up();
+    extents += task.to_look_up();
   }
-  if (tasks_.size() >= kMaxTasks || queued > kMaxQueuedExtents)
-    return fail(Code::overloaded, "a node has too much work queued for this client");
-  audit(order, !decodes);
-  // A blob for another node's store waits for a turn of background work, which lets viewers' tiles go first.
-  if (background && principal_.is_node() && !decodes) leaf.work = std::max(leaf.work, kCopyWork);
-  const Work work = std::max(leaf.work, kLeastWork);
-  const std::size_t count = ask.extents.size();
-  (background ? account_->background_extents : account_->viewed_extents) += std::ssize(needed);
-  background ? void(meters().background += std::ssize(needed)) : void(++viewer_tasks_);
+  return tasks_.size() < kMaxTasks && extents <= kMaxQueuedExtents;
+}
+
+Result<> TileSession::add_task(wire::Ask ask) {
+  auto admitted = MT_TRY(intake_.admit(ask, [&](std::size_t extents) { return has_room(extents); }));
+  if (!admitted) return {};
+  const bool background = ask.order.background;
+  Demand& demand = admitted->demand;
+  demand.task = task_number(next_task_++, background);
+  demand.waiter = weak_from_this();
+  const Work work = std::max(admitted->leaf.work, kLeastWork);
+  if (!background) ++viewer_tasks_;
   host_.yield_link(viewer_tasks_ == 0);
   tasks_.emplace(demand.task, Task{.ask = ask.id,
                                    .demand = demand,
-                                   .leaf = std::move(leaf),
+                                   .leaf = std::move(admitted->leaf),
                                    .work = work,
-                                   .unanswered = count,
+                                   .unanswered = ask.extents.size(),
                                    .asked_at = host_.now() - host_.unread_for(),
                                    .queued = host_.unread_for(),
                                    .background = background});
   ++meters().tasks;
   Task& task = tasks_.rbegin()->second;
-  task.popularity = popularity_;
-  if (crowded && ask.spreading.threshold > 0 && !demand.lenders) {
+  task.popularity = admitted->popularity;
+  if (admitted->declined) {
     decline_all(task, ask.extents);
-  } else if (cubes) {
-    task.cubes = std::move(cubes);
+  } else if (admitted->cubes) {
+    task.cubes = std::move(admitted->cubes);
   } else {
     std::ranges::reverse(task.todo = std::move(ask.extents));
   }
@@ -225,17 +159,6 @@ void TileSession::decline_all(Task& task, std::span<const ExtentId> names) {
     return names.size();
   });
   flush();
-}
-
-// The log drops repeated lines itself, and this spares most asks the cost of making one. Repair is not
-// logged.
-void TileSession::audit(const wire::Order& order, bool copies) {
-  if (principal_.is_node() || principal_.token_id.empty()) return;
-  const Time now = host_.now();
-  if (audited_.version == last_version_.id && audited_.copies == copies && now - audited_.at < 10s) return;
-  audited_ = {last_version_.id, copies, now};
-  wire::audit_reading(principal_, fmt::format("{} {}", copies ? "copied" : "viewed",
-                                              dump(catalog::claimed_name(order.scan))));
 }
 
 void TileSession::drop(Tasks::iterator task) {
@@ -425,7 +348,7 @@ void TileSession::flush() {
   host_.send(out_.view());
   count_unsent();
   meters().bytes += static_cast<std::int64_t>(out_.size());
-  account_->sent_bytes += static_cast<std::int64_t>(out_.size());
+  intake_.account().sent_bytes += static_cast<std::int64_t>(out_.size());
   Bytes used = std::exchange(out_, {});
   used.clear();
   if (spare_buffers.size() < kMostSpareBuffers && used.capacity() <= 4 * kTurnBytes)

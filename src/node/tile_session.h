@@ -9,56 +9,25 @@
 #include <optional>
 #include <vector>
 
-#include "node/cube_work.h"
-#include "node/extents.h"
-#include "ops/operation.h"
-#include "wire/long_orders.h"
+#include "node/intake.h"
 
 namespace microtome::node {
-
-struct Account;
 
 // By all of this process's sessions, so far.
 std::int64_t tiles_cut();
 
 class TileSession : public Waiter, public std::enable_shared_from_this<TileSession> {
  public:
-  // The session's connection and thread.
-  class Host {
-   public:
-    virtual ~Host() = default;
-    virtual void send(ByteView frames) = 0;
-    // Bytes that the socket has not taken. The host calls `take_turn` when they have gone.
-    [[nodiscard]] virtual std::size_t backlog() const = 0;
-    // Whether what it sends from now on goes after other connections' packets.
-    virtual void yield_link(bool /*yields*/) {}
-    // Calls `take_turn` once, after the delay and after the sessions that wait now. Replaces the last call.
-    virtual void schedule_turn(Duration delay) = 0;
-    [[nodiscard]] virtual Time now() const = 0;
-    // The busy part of the thread's time.
-    [[nodiscard]] virtual double load() const = 0;
-    // How long the frame that is being handled had lain in the socket.
-    [[nodiscard]] virtual Duration unread_for() const { return {}; }
-    // See flow::MeanLag, for the whole node.
-    virtual void on_lag(std::uint8_t /*percent*/) {}
-    [[nodiscard]] virtual std::uint8_t mean_lag_percent() const { return 0; }
-    // See TileService::NameCheck.
-    virtual Result<> check_name(std::string_view /*name*/, VersionId /*id*/) { return {}; }
-  };
-
   // `pass_key` is for catalog::identify.
-  TileSession(Host& host, wire::Principal principal, Extents& extents, const ops::Operations& operations,
-              std::string pass_key = "");
+  TileSession(SessionHost& host, wire::Principal principal, Extents& extents,
+              const ops::Operations& operations, std::string pass_key = "");
   TileSession(const TileSession&) = delete;
   TileSession& operator=(const TileSession&) = delete;
   ~TileSession() override;
 
   // An error closes the connection.
   Result<> on_frame(wire::Kind kind, ByteView body);
-  // A group can change them while the connection is open. Later asks are judged by these.
-  void follow(const wire::Rights& rights) {
-    if (rights.by_group && rights != principal_.rights) principal_.rights = rights;
-  }
+  void follow(const wire::Rights& rights) { intake_.follow(rights); }
   void arrive(const Arrival& arrival) override;
   void take_turn();
   [[nodiscard]] bool idle() const { return tasks_.empty() && out_.empty() && unsent_ == 0; }
@@ -88,8 +57,8 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   };
   using Tasks = std::map<std::uint64_t, Task>;  // Oldest first.
 
-  Result<> admit(wire::Ask ask);
-  void audit(const wire::Order& order, bool copies);
+  bool has_room(std::size_t extents);
+  Result<> add_task(wire::Ask ask);
   void decline_all(Task& task, std::span<const ExtentId> names);
   void drop(Tasks::iterator task);
   template <class Fill>
@@ -108,13 +77,9 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   void count_unsent();
   void flush();
 
-  Host& host_;
-  wire::Principal principal_;
+  SessionHost& host_;
   Extents& extents_;
-  const ops::Operations& operations_;
-  const std::string pass_key_;
-  const std::uint64_t client_;
-  wire::LongOrders long_orders_;
+  Intake intake_;
   Tasks tasks_;
   std::uint64_t next_task_ = 0;
   std::size_t reading_ = 0;              // For cancelled tasks too.
@@ -130,19 +95,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   bool in_background_ = false;
   std::size_t viewer_tasks_ = 0;  // Those that are not background work.
   std::uint64_t turns_ = 0;
-  const std::shared_ptr<Account> account_;
-  std::int64_t unsent_ = 0;       // Its part of the node's count of bytes that sockets have not taken.
-  std::uint32_t popularity_ = 0;  // Of the last ask. It stands for that of the read-ahead that follows.
-  struct {
-    std::string scan;
-    std::uint64_t nonce = 0;
-    VersionId id = 0;
-  } last_version_;
-  struct {
-    VersionId version = 0;
-    bool copies = false;
-    Time at;
-  } audited_;
+  std::int64_t unsent_ = 0;  // Its part of the node's count of bytes that sockets have not taken.
 };
 
 }  // namespace microtome::node

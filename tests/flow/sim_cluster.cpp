@@ -80,9 +80,7 @@ std::size_t each_frame(ByteView bytes, const std::function<void(Kind, ByteView)>
 }  // namespace
 
 // Both ends of one connection, and the node's disks as its session sees them.
-struct SimCluster::Connection : node::TileSession::Host,
-                                node::Extents,
-                                std::enable_shared_from_this<Connection> {
+struct SimCluster::Connection : node::SessionHost, node::Extents, std::enable_shared_from_this<Connection> {
   Connection(SimCluster& owner, NodeId node_id) : cluster(owner), id(node_id), node(owner.nodes[node_id]) {
     static const ops::Operations earlier{{"echo", echo}};
     static const ops::Operations operations{{"echo", echo}, {"echo cubes", echo_cubes}};

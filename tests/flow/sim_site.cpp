@@ -285,7 +285,7 @@ struct SimSite::Node : node::Extents {
   bool dead = false;
 };
 
-struct SimSite::Connection : node::TileSession::Host, Node::Session {
+struct SimSite::Connection : node::SessionHost, Node::Session {
   Connection(Caller& from, Node& to)
       : site(from.site),
         caller(from),

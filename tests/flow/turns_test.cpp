@@ -49,7 +49,7 @@ TEST(Turns, APanesBacklogDoesNotHoldUpTheOtherPanes) {
 }
 
 // One session of a node that has every extent cached. Each cut uses up a turn.
-struct CachedNode : node::TileSession::Host, node::Extents {
+struct CachedNode : node::SessionHost, node::Extents {
   void send(ByteView /*frames*/) override {}
   [[nodiscard]] std::size_t backlog() const override { return 0; }
   void schedule_turn(Duration /*delay*/) override {}

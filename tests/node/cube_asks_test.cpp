@@ -28,7 +28,7 @@ const SliceRequest kAxial{.origin = {0, 0, 9}, .u = {1, 0, 0}, .v = {0, 1, 0}, .
 ExtentId cube_at(const Dims& cell) { return cube_from(kGrid.id(cell)); }
 
 // The session has a turn only when it has asked for one, or its socket has emptied.
-class CubeAsks : public testing::Test, public TileSession::Host, public Extents {
+class CubeAsks : public testing::Test, public SessionHost, public Extents {
  protected:
   struct Given {
     ExtentId name = 0;

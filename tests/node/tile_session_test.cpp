@@ -15,7 +15,7 @@ namespace microtome::node {
 namespace {
 
 // A client that reads nothing, on a node that has the same noise cached for every extent.
-class StalledClient : TileSession::Host, Extents {
+class StalledClient : SessionHost, Extents {
  public:
   // Returns the bytes that the node is left holding.
   std::size_t ask(const Dims& dims, const SliceRequest& request, wire::Revision needs = 0) {
@@ -33,7 +33,7 @@ class StalledClient : TileSession::Host, Extents {
     wire::Order order{"slice", std::string(text_of(geometry::encode_cut(shape, request).view()))};
     order.needs = needs;
     wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer, order, extents);
-    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+    const auto session = std::make_shared<TileSession>(static_cast<SessionHost&>(*this), wire::Principal{},
                                                        static_cast<Extents&>(*this), ops::all_operations());
     EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
     for (int turn = 0; turn < 3; ++turn) session->take_turn();
@@ -50,7 +50,7 @@ class StalledClient : TileSession::Host, Extents {
     Bytes frame;
     wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer,
                       {ops::SummaryJob::kName, std::string(text_of(parameters.view()))}, crop.plan());
-    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+    const auto session = std::make_shared<TileSession>(static_cast<SessionHost&>(*this), wire::Principal{},
                                                        static_cast<Extents&>(*this), ops::all_operations());
     EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
     session->take_turn();
@@ -72,9 +72,9 @@ class StalledClient : TileSession::Host, Extents {
     Bytes frame;
     wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer,
                       {.operation = ops::FetchJob::kName, .background = true}, extents);
-    const auto session =
-        std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{"node", wire::Role::node},
-                                      static_cast<Extents&>(*this), ops::all_operations());
+    const auto session = std::make_shared<TileSession>(static_cast<SessionHost&>(*this),
+                                                       wire::Principal{"node", wire::Role::node},
+                                                       static_cast<Extents&>(*this), ops::all_operations());
     EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
     session->take_turn();
     const std::string blob(20'000, 'x');
@@ -98,7 +98,7 @@ class StalledClient : TileSession::Host, Extents {
     constexpr ExtentId kUrgent = 1000;
     std::vector<ExtentId> many(kUrgent);
     std::iota(many.begin(), many.end(), 0);
-    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+    const auto session = std::make_shared<TileSession>(static_cast<SessionHost&>(*this), wire::Principal{},
                                                        static_cast<Extents&>(*this), ops::all_operations());
     for (const bool background : {true, false}) {
       Bytes frame;
@@ -119,7 +119,7 @@ class StalledClient : TileSession::Host, Extents {
     Bytes frame;
     wire::Ask::append(frame, 1, wire::Ask::Mode::must_answer,
                       {.operation = ops::FetchJob::kName, .background = true}, many);
-    const auto session = std::make_shared<TileSession>(static_cast<Host&>(*this), wire::Principal{},
+    const auto session = std::make_shared<TileSession>(static_cast<SessionHost&>(*this), wire::Principal{},
                                                        static_cast<Extents&>(*this), ops::all_operations());
     EXPECT_TRUE(session->on_frame(wire::Kind::ask, frame.view().subspan(wire::kHeaderBytes)));
     session->take_turn();
