@@ -73,6 +73,10 @@ struct SliceOptions {
   std::stop_token replaced{};
   // Nobody is watching, as when loading ahead or training a model. The slice takes what viewers leave.
   bool background = false;
+  // How many viewers ask the cluster for about this plane at about this time, as a class that follows a
+  // presenter does. Those who share one cut count once. The cluster then need not find the crowd first. It
+  // is only a hint: it changes no pixel, and nodes copy nothing for a crowd that they do not see.
+  std::uint32_t audience = 1;
 };
 
 struct ListOptions {

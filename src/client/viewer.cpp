@@ -245,6 +245,7 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   job->pacer = job->order.background ? background_pacer_ : pacer_;
   job->watched = request->options.supersede;
   job->view = request->options.view;
+  job->audience = request->options.audience;
   job->replaced = [request] { return request->replaced || request->options.replaced.stop_requested(); };
   job->traced = request->options.trace;
   request->job = host_.run(std::move(job));

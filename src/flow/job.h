@@ -85,6 +85,7 @@ class Job {
   Deadline deadline;
   std::shared_ptr<Pacer> pacer;  // Its viewer's. The jobs that have none share one.
   std::uint8_t view = 0;         // A viewer's views take turns.
+  std::uint32_t audience = 1;    // So many clients ask for about the same extents, if this one is right.
   bool watched = false;          // A person waits for it, and prefers fewer slices to late ones.
   // Whether its viewer has asked for a newer one. If so, it is dropped unless it can begin in time.
   std::function<bool()> replaced;
