@@ -329,6 +329,17 @@ class ScanInfo:
     channel_info: tuple[ChannelInfo, ...] = ()  # Empty for one channel.
     label_table: Mapping[int, Label] = field(default_factory=dict, repr=False, hash=False)  # By id.
 
+    @property
+    def suv_factor(self) -> float:
+        """Real values times this are a PET's SUV by body weight. A ValueError says why it is not known."""
+        if "suv_factor" not in self.attributes:
+            reason = self.attributes.get("suv_missing", "it was stored without weight, dose and time")
+            raise ValueError(f"the SUV of {self.name!r} is unknown: {reason}")
+        factor = float(self.attributes["suv_factor"])
+        if not 0 < factor < float("inf"):
+            raise ValueError(f"the suv_factor of {self.name!r} is not a positive number")
+        return factor
+
     def __reduce__(self) -> tuple[Any, ...]:
         """A pickle may be saved, so it leaves out the patient's attributes."""
         return replace(self, attributes=without_patient(self.attributes))._reduce_whole()

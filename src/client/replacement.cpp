@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/attributes.h"
+#include "base/suv.h"
 #include "catalog/added_by.h"
 #include "catalog/name_taken.h"
 #include "client/parts.h"
@@ -98,7 +99,7 @@ Losses lost_tags(const Attributes& old, const Attributes& given, const Attribute
       "series_description", "series_number", "study_uid",  "series_uid",  "frame_of_reference_uid",
       "patient_name",       "patient_id",    "pseudonym"};
   Losses losses;
-  for (const auto& [key, value] : old) {
+  for (const auto& [key, value] : without_suv(old)) {
     if (!key.starts_with("import_") && key != catalog::kAddedBy && std::ranges::count(kOfFiles, key) == 0 &&
         !given.contains(key) && !tags.contains(key))
       losses.push_back("tag " + key);
@@ -182,7 +183,7 @@ Result<ScanInfo> in_place_of(const ScanInfo& current, ScanInfo given, const Inge
     if (keep && same_scaling && !volume.window) volume.window = old.window;
   }
   if (volume.labels && volume.label_table.empty()) volume.label_table = old.label_table;
-  Attributes inherited = current.attributes;
+  Attributes inherited = without_suv(current.attributes);
   if (given.attributes.contains("patient_key") || options.tags.contains("patient_key")) {
     if (!same_patient) inherited = without_patient(std::move(inherited));
     inherited.erase("pseudonym");
@@ -241,6 +242,7 @@ std::optional<std::set<std::string>> Replacement::stated_keys(const Attributes& 
   } else {
     stated.insert(given_.attributes.begin(), given_.attributes.end());
     stated.insert(options_.tags.begin(), options_.tags.end());
+    for (const std::string_view key : kSuvKeys) stated.emplace(key, "");
   }
   const auto keys = stated | std::views::keys;
   return std::set<std::string>(keys.begin(), keys.end());

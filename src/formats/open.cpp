@@ -5,6 +5,7 @@
 #include "base/frame_info.h"
 #include "base/json.h"
 #include "base/reads_ahead.h"
+#include "base/suv.h"
 #include "formats/archive.h"
 #include "formats/paths.h"
 #include "formats/reader.h"
@@ -414,6 +415,7 @@ std::string describe(const Volume& volume) {
 
 std::string describe(const Volume& volume, const Attributes& attributes) {
   std::string text = describe(volume);
+  if (const std::string suv = describe_suv(attributes); !suv.empty()) text += "SUV          " + suv + "\n";
   for (const auto& [key, value] : attributes) text += fmt::format("attribute    {}={}\n", key, value);
   return text;
 }

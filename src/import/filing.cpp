@@ -1,6 +1,7 @@
 #include "import/filing.h"
 
 #include "base/json.h"
+#include "base/suv.h"
 #include "catalog/edits.h"
 
 namespace microtome::import {
@@ -424,7 +425,7 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
           (key.starts_with("patient") ? earlier->attributes.contains(key) : restated))
         options.tags.emplace(key, value);
     }
-    options.tags.merge(without_provenance(earlier->attributes));
+    options.tags.merge(without_suv(without_provenance(earlier->attributes)));
     options.tags_from = earlier->attributes;
   }
   options.tags = fitted(std::move(options.tags));

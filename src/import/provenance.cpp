@@ -4,6 +4,7 @@
 
 #include "base/attributes.h"
 #include "base/json.h"
+#include "base/suv.h"
 #include "catalog/edits.h"
 #include "catalog/likeness.h"
 #include "formats/text.h"
@@ -93,7 +94,8 @@ class Comparison {
 
     const bool same_voxels = same_shape && candidate_.crc() == scan_.voxels_crc32;
     if (same_voxels && is_anothers()) return Relation::other_patient;
-    if (same_voxels && same_geometry()) return same_attributes() ? Relation::same : Relation::redescribed;
+    if (same_voxels && same_geometry())
+      return same_attributes() && same_suv() ? Relation::same : Relation::redescribed;
     if (!related) return Relation::other;
     if (same_files() && !(more_frames && has_its_planes())) return Relation::read_otherwise;
     if (same_voxels) return unless_corrected(Relation::redescribed);
@@ -212,10 +214,15 @@ class Comparison {
     const bool as_they_were = was_.attributes.empty() ? !strict_ : was_.attributes == now_.attributes;
     return std::ranges::all_of(candidate_.attributes, [&](const auto& attribute) {
       const std::string& key = attribute.first;
-      if (agree_on(key)) return true;
+      if (agree_on(key) || is_suv_key(key)) return true;
       if (key.starts_with("patient")) return !scan_.attributes.contains(key);
       return as_they_were || candidate_.tags.contains(key);
     });
+  }
+
+  // A series is sent again when its weight or dose has been corrected.
+  [[nodiscard]] bool same_suv() const {
+    return same_files() || agree_on(kSuvFactor) || without_suv(scan_.attributes) == scan_.attributes;
   }
 
   // Whether a run of the planes has the scan's checksum. Blank planes say nothing of whose they are.
@@ -309,11 +316,12 @@ Provenance Provenance::of(const ScanInfo& scan) {
           .copy = part(kSigns, 3)};
 }
 
-// No digest covers the patient, since anyone who guessed an id could check it against that.
+// No digest covers the patient, since anyone who guessed an id could check it against that. Nor does
+// one cover the SUV, which releases up to 0.7.2 did not read.
 void Provenance::describe(const Volume& volume, const Attributes& stated) {
   description = description_of(volume);
   frame = frame_of(volume);
-  attributes = mark_of(dump(Json(without_patient(stated)))).substr(0, 8);
+  attributes = mark_of(dump(Json(without_suv(without_patient(stated))))).substr(0, 8);
   had_patient = stated.contains("patient_key");
 }
 

@@ -43,6 +43,19 @@ Relation relation(const Candidate& candidate, const ScanInfo& scan, Patient pati
   return compare(candidate, scan, patient, false);
 }
 
+TEST(Provenance, AnotherSuvIsAConflictOnlyForTheSameVoxelsOfAScanThatHasOne) {
+  const auto pet = [](std::string_view slices, const char* stamp, const char* factor) {
+    return series(slices, stamp, [&](Candidate& made) { made.attributes["suv_factor"] = factor; });
+  };
+  const ScanInfo scan = stored(pet("cdef", "first", "1"));
+  EXPECT_EQ(relation(pet("cdef", "later", "1"), scan), Relation::same);
+  EXPECT_EQ(relation(pet("cdef", "later", "2"), scan), Relation::redescribed);
+  EXPECT_EQ(relation(pet("cdefg", "later", "1.001"), scan), Relation::grown);
+  const ScanInfo of_release_0_7 = stored(series("cdef", "first"));
+  EXPECT_EQ(relation(pet("cdef", "later", "1"), of_release_0_7), Relation::same);
+  EXPECT_TRUE(states_the_same(pet("cdef", "later", "1").attributes, of_release_0_7));
+}
+
 TEST(Provenance, OnlyAllOfTheEarlierSlicesAreGrowth) {
   using enum Relation;
   ScanInfo scan = stored(series("cdef", "first"));

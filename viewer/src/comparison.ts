@@ -18,6 +18,7 @@ interface Match {
 }
 
 const LINK_KEYS = ["beside", "match"];
+const OVERLAY_KEYS = ["heat", "colours"]; // They suit only the overlay for which they were chosen.
 
 export class Comparison {
   readonly first: Viewer;
@@ -160,7 +161,8 @@ export class Comparison {
   private resumed(link: URLSearchParams): URLSearchParams {
     const [view, listed] = [this.left.get(link.get("scan") ?? ""), link.get("listed")];
     if (!view || listed !== view.get("version")) return link;
-    return new URLSearchParams([...view, ...link]);
+    const left = link.has("labels") ? [...view].filter(([key]) => !OVERLAY_KEYS.includes(key)) : [...view];
+    return new URLSearchParams([...link, ...left]);
   }
 
   private focus(viewer: Viewer): void {

@@ -1,7 +1,7 @@
 // The toolbar and the keyboard.
 
 import { hasOwnColours, type DisplayWindow, type SlabMode } from "./api";
-import { find, setText, toast } from "./dom";
+import { find, setText, showNumber, toast } from "./dom";
 import { stepTime, timePoints } from "./frames";
 import type { Pane } from "./pane";
 import { removePoint, stepAlongPath } from "./path";
@@ -9,6 +9,7 @@ import { addAtCrosshair, moveToCrosshair } from "./path_editing";
 import { goToRuler } from "./rulers";
 import type { Space } from "./space";
 import { shows } from "./shot";
+import { isPet } from "./suv";
 import { short, windowText } from "./text";
 import { TOOLS, type Tool } from "./tool";
 import {
@@ -183,14 +184,6 @@ export class Controls {
     this.on("undo", "click", () => this.viewer.history?.step(-1));
     this.on("clear-rulers", "click", (view) => (view.rulers = []));
     this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
-    this.onNumber("heat-from", -Infinity, (view, from) => {
-      const [, to] = this.viewer.heat ?? [];
-      if (to !== undefined && from < to) view.heat = [from, to];
-    });
-    this.onNumber("heat-to", -Infinity, (view, to) => {
-      const [from] = this.viewer.heat ?? [];
-      if (from !== undefined && from < to) view.heat = [from, to];
-    });
     this.on("clear-labels", "click", (view) => (view.labels = null));
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
     this.on("reset", "click", (view, space) => {
@@ -209,7 +202,11 @@ export class Controls {
     // Otherwise the arrow keys would stay with the last menu or field used.
     const release = (): void => (document.activeElement as HTMLElement | null)?.blur();
     for (const type of ["wheel", "pointerdown"]) find("sides", HTMLElement).addEventListener(type, release);
-    for (const menu of [this.preset, this.slab, find("channel", HTMLSelectElement)]) {
+    for (const menu of [
+      this.preset,
+      this.slab,
+      ...["channel", "colour-map"].map((id) => find(id, HTMLSelectElement)),
+    ]) {
       // A choice by keyboard may take several keys, so the menu keeps them until Escape or a sideways arrow.
       let keyed = false;
       menu.addEventListener("pointerdown", () => (keyed = false));
@@ -247,19 +244,20 @@ export class Controls {
     for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
     find("window-tools", HTMLElement).hidden =
       !!this.viewer.open && hasOwnColours(this.viewer.open.space.scan);
-    // An id with its name needs more room than a number.
+    // An id with its name, or an SUV with its activity, needs more room than a number.
     for (const [id, space] of [
       ["value", this.viewer.open?.space],
       ["label", this.viewer.labels.space],
     ] as const)
-      find(id, HTMLElement).classList.toggle("named", !!space && hasOwnColours(space.scan));
+      find(id, HTMLElement).classList.toggle(
+        "named",
+        !!space && (hasOwnColours(space.scan) || isPet(space.scan)),
+      );
     if (!this.viewer.open) {
       for (const id of ["width", "centre", "thickness"]) find(id, HTMLInputElement).value = "";
       return;
     }
     const { view, space } = this.viewer.open;
-    const { heat } = this.viewer;
-    find("heat-tools", HTMLElement).hidden = !heat;
     for (const flag of TOGGLES) press(flag, view[flag]);
     press("enlarge", view.only !== null);
     const { width, centre } = windowText(view.window);
@@ -271,16 +269,8 @@ export class Controls {
       centre,
       thickness: short(view.thickness),
       angle: short(view.angle),
-      "heat-from": short(heat?.[0] ?? 0),
-      "heat-to": short(heat?.[1] ?? 0),
-    })) {
-      const input = find(id, HTMLInputElement);
-      // What the reader is typing stays, but only until the view's own number changes.
-      if (input.dataset.shown === text && (document.activeElement === input || input.value === text))
-        continue;
-      input.value = input.dataset.shown = text;
-      input.style.minWidth = `${text.length + 3}ch`;
-    }
+    }))
+      showNumber(id, text);
     if (this.opacity.valueAsNumber !== view.opacity) this.opacity.valueAsNumber = view.opacity;
     if (this.preset.dataset.shown !== String(preset))
       this.preset.value = this.preset.dataset.shown = String(preset);

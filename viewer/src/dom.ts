@@ -22,6 +22,14 @@ export function setText(id: string, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** What the reader is typing stays, but only until the view's own number changes. */
+export function showNumber(id: string, text: string): void {
+  const input = find(id, HTMLInputElement);
+  if (input.dataset.shown === text && (document.activeElement === input || input.value === text)) return;
+  input.value = input.dataset.shown = text;
+  input.style.minWidth = `${text.length + 3}ch`;
+}
+
 export function context2d(canvas: HTMLCanvasElement, alpha = false): CanvasRenderingContext2D {
   const context = canvas.getContext("2d", { alpha });
   if (!context) throw new Error("the browser has no 2-D canvas");

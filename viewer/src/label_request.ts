@@ -17,12 +17,12 @@ const moved = ({ image, labels }: Spaces, voxel: Vec): Vec => labels.toVoxel(ima
 export const timeOfLabels = (time: number | undefined, { scan }: Space): number | undefined =>
   timePoints(scan) > 1 ? time : undefined;
 
-/** An overlay is never blended. The levels of one that is not of labels are averages, which dim a small hot spot. */
+/** Labels are never blended. The levels of an overlay of values are averages, which dim a small hot spot. */
 function sampling(
-  { viewport, level }: AnyRequest,
-  labels: Space,
+  { viewport, level, interp }: AnyRequest,
+  { scan }: Space,
 ): Pick<AnyRequest, "viewport" | "interp" | "level"> {
-  return { viewport, interp: "nearest", level: labels.scan.labels ? level : 0 };
+  return scan.labels ? { viewport, interp: "nearest", level } : { viewport, interp, level: 0 };
 }
 
 /** The labels of a slab are its middle plane's. */

@@ -1,7 +1,7 @@
 // The scan of labels or values that is drawn over the open one: finding it, and whether the two lie in one world.
 
 import { describeScan, type Failure, type Scan } from "./api";
-import { differ, otherPatients } from "./attributes";
+import { differ, otherNames, otherPatients } from "./attributes";
 import { channelCount, timePoints } from "./frames";
 import type { Scans } from "./scans";
 import { Space } from "./space";
@@ -43,6 +43,14 @@ function mismatch(image: Space, labels: Space): string | null {
   return AXES.some((i) => gap(i) >= 0) ? "the two scans do not overlap anywhere" : null;
 }
 
+/** Labels are drawn from their image, but two scans may be anybody's. A template's coordinates suit all. */
+function unrelated({ scan: image }: Space, { scan: values }: Space): string {
+  const template = image.space === values.space && image.space !== null && image.space in SPACE_NAMES;
+  if (!template && differ(image, values, "frame_of_reference_uid") === undefined)
+    return "Nothing shows that the two share a frame of reference.";
+  return otherNames(image, values) ? "It has another patient's name." : "";
+}
+
 /** What the match takes on trust, if anything. Files often misname their coordinates, so that is no reason to refuse. */
 function doubt(image: Space, labels: Space): string {
   if (otherPatients(image.scan, labels.scan)) return "It is of another patient.";
@@ -51,7 +59,9 @@ function doubt(image: Space, labels: Space): string {
   if (!image.oriented && !(image.scan.origin_mm && labels.scan.origin_mm))
     return "It is placed by its spacing alone, since a file does not say where its first voxel is.";
   const [a, b] = [image.scan.space, labels.scan.space];
-  if (a === b || a === "aligned" || b === "aligned") return ""; // NIfTI's "aligned" does not say to what.
+  // NIfTI's "aligned" does not say to what.
+  if (a === b || a === "aligned" || b === "aligned")
+    return labels.scan.labels ? "" : unrelated(image, labels);
   const name = (space: string | null): string => SPACE_NAMES[space ?? ""] ?? "the scanner's";
   return `It is in ${name(b)} coordinates, and the image is in ${name(a)} coordinates.`;
 }
@@ -107,9 +117,11 @@ export class Labels {
     if (performance.now() >= this.retryMs) void this.load();
   }
 
-  /** Some scan has a new description. */
-  described(scan: Scan): void {
-    if (scan.name === this.name && this.space && scan.version > this.space.scan.version) this.match(scan);
+  /** Some scan has a new description. The worker colours by its own copy, which must follow the SUV's factor. */
+  described(scan: Scan, retagged: string[]): void {
+    if (scan.name !== this.name || !this.space) return;
+    const recoloured = retagged.some((key) => ["suv_factor", "modality"].includes(key));
+    if (recoloured || scan.version > this.space.scan.version) this.match(scan);
   }
 
   fail(failure: Failure): void {

@@ -1,6 +1,7 @@
 // A view as the fragment of a link. A fragment never reaches a server, and never holds the token.
 
 import type { Scan } from "./api";
+import { colourMapNamed } from "./colour_maps";
 import { MAX_CHANNELS, channelCount, chooseChannel, inkOf, mayMix, timePoints, type Ink } from "./frames";
 import { MAX_POINTS } from "./path";
 import type { Space } from "./space";
@@ -55,6 +56,7 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
     if (view.labelsVersion > 0) link.set("labels_version", join(view.labelsVersion));
     link.set("opacity", join(view.opacity));
     if (view.heat) link.set("heat", join(...view.heat));
+    if (view.colourMap) link.set("colours", view.colourMap);
   }
   if (view.time > 0) link.set("time", join(view.time));
   if (channelCount(scan) > 1) {
@@ -139,6 +141,7 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   view.opacity = clamp(numbers(link.get("opacity"), 1)?.[0] ?? view.opacity, 0, 1);
   const [from = 0, to = 0] = numbers(link.get("heat"), 2) ?? [];
   if (from < to) view.heat = [from, to];
+  view.colourMap = colourMapNamed(link.get("colours"));
 }
 
 /** The view that a link asks for, and what the reader must be told if it was made for another version. */

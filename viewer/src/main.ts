@@ -5,6 +5,7 @@ import { Controls } from "./controls";
 import { find, setText } from "./dom";
 import { Elsewhere } from "./elsewhere";
 import { FrameTools } from "./frame_tools";
+import { FusionTools, fuse } from "./fusion_tools";
 import { ScanList } from "./list";
 import { Login } from "./login";
 import { Rows } from "./rows";
@@ -40,6 +41,7 @@ const comparison: Comparison = new Comparison(
     drawn: () => {
       controls.refresh();
       frameTools.refresh();
+      fusionTools.refresh();
       comparison.refresh();
       drawStatus(comparison.pointed.report());
       const problems = comparison.viewers.map(({ labels }) => labels.problem);
@@ -62,9 +64,10 @@ const rows = new Rows(login, {
   beside: openBeside,
 });
 const list = new ScanList(login, scans, rows);
-const studies = new Studies(login, scans, rows, openBeside);
+const studies = new Studies(login, scans, rows, openBeside, (fusion) => fuse(fusion, comparison.first, rows));
 const controls = new Controls(comparison, saveLink);
 const frameTools = new FrameTools(comparison);
+const fusionTools = new FusionTools(comparison);
 const elsewhere = new Elsewhere(login, () => comparison.focused.open?.space.scan);
 
 function describeFocused(): void {

@@ -2,6 +2,7 @@
 
 import type { Failure, Pixels, Scan, SliceRequest } from "./api";
 import type { Inks } from "./frames";
+import type { Tint } from "./palette";
 import type { Plan, Qualities, Quality } from "./quality";
 import type { Stack } from "./stack";
 import type { Vec } from "./vector";
@@ -15,10 +16,9 @@ export interface Order extends Plan {
   focus: Vec; // The voxel that the reader is probably looking at.
 }
 
-export interface Greys extends Inks {
+export interface Greys extends Inks, Tint {
   invert: boolean;
   opacity: number; // Of the overlay.
-  heat: [number, number] | null; // As in View.
 }
 
 /** A rectangle of a slice that is still coming. It is transparent where its pixels have not come. */

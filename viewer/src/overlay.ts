@@ -3,15 +3,17 @@
 import { hasOwnColours, type AnyRequest, type Scan } from "./api";
 import { description } from "./attributes";
 import { wrap } from "./caption";
+import { colourMapOf, shadesOf } from "./colour_maps";
 import { channelName, inkOf, timePoints, timeText, type Inks } from "./frames";
 import type { Picture } from "./messages";
 import { COARSENINGS, EXACT, PREVIEW } from "./quality";
-import { cssColour, heatColour, heatRange } from "./palette";
+import { cssColour, heatRange } from "./palette";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { whose, type Kinship } from "./patients";
 import { stroke, type Pen } from "./pen";
 import { lastInPane, rightOf, shows, toPane, type Point, type Shot } from "./shot";
-import { distance, nameText, short, windowText } from "./text";
+import { isPet, suvFactor } from "./suv";
+import { distance, nameText, rangeText, short, windowText } from "./text";
 import { AXES, along, clamp, cross, dot, largest, length, scale, subtract, unit, type Vec } from "./vector";
 import { PANES, normalOf, planePoint, type PaneName, type View } from "./view";
 
@@ -148,15 +150,22 @@ function drawScaleBar(pen: Pen, shot: Shot): void {
 /** The colours of an overlay of values, above the scale bar. Returns what it has written. */
 function drawLegend(pen: Pen, { size }: Shot, { labels, greys }: Picture): string[] {
   if (!labels || labels.scan.labels) return [];
-  const [from, to] = heatRange(labels.scan, greys.heat);
-  const [width, right, y] = [80, size[0] - EDGE, size[1] - EDGE - 2 * LINE];
+  const { scan } = labels;
+  const shades = shadesOf(colourMapOf(scan, greys.colourMap));
+  const [width, right, y] = [96, size[0] - EDGE, size[1] - EDGE - 2 * LINE - 2];
+  pen.fillStyle = "#000";
+  pen.fillRect(right - width, y, width, 8);
   for (let x = 0; x < width; x++) {
-    pen.fillStyle = cssColour(heatColour(x / (width - 1)));
-    pen.fillRect(right - width + x, y, 1, 6);
+    const shade = shades[Math.round((x * (shades.length - 1)) / (width - 1))] ?? 0;
+    [pen.fillStyle, pen.globalAlpha] = [cssColour(shade), (shade >>> 24) / 255];
+    pen.fillRect(right - width + x, y, 1, 8);
   }
-  const text = `${short(from)} to ${short(to)} ${labels.scan.unit ?? ""}`.trimEnd();
-  write(pen, text, [right, y - 9], { align: "right" });
-  return [text];
+  pen.globalAlpha = 1;
+  const lines = [rangeText(scan, ...heatRange(scan, greys.heat))];
+  if (isPet(scan) && !suvFactor(scan)) lines.push("No SUV");
+  for (const [i, text] of lines.entries())
+    write(pen, text, [right, y - 9 - i * LINE], { align: "right", colour: i > 0 ? AMBER : TEXT });
+  return lines;
 }
 
 /** A reformat's directions change from row to row, so its letters are those of the row that they stand in. */
@@ -285,6 +294,10 @@ function displayCaptions(shot: Shot, { level, coarse, quality, greys, labels }: 
     ],
     [`Zoom ${short(shot.zoom, 3)}×`],
   ];
+  if (suvFactor(shot.space.scan)) {
+    const { centre: middle, width: range } = greys.window;
+    lines.splice(-1, 0, [rangeText(shot.space.scan, middle - range / 2, middle + range / 2)]);
+  }
   const coarsening = COARSENINGS[quality - PREVIEW - 1];
   if (coarsening) lines.push([`Coarse preview: 1/${coarsening} of the detail`, { colour: AMBER }]);
   if (level > 0) lines.push([`Level ${level}: 1/${2 ** level} resolution`, { colour: AMBER }]);

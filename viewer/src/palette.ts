@@ -2,11 +2,13 @@
 // or a dose, so its colours rise with its values.
 
 import type { Scan } from "./api";
+import { SHADES, colourMapOf, shadesOf } from "./colour_maps";
 import { labelId, type Stored } from "./label_ids";
-import { clamp } from "./vector";
+import { suvFactor } from "./suv";
 import { defaultWindow, type View } from "./view";
 
 const GOLDEN = 0.6180339887498949; // Hues this far apart stay distinct for neighbouring ids.
+const OPAQUE = 0xff000000;
 const PRIME = 2n ** 32n - 5n; // Every bit of an id counts in its remainder.
 
 /** As 0xBBGGRR. Without a colour in the scan's table, it depends on the id alone. */
@@ -23,34 +25,38 @@ export function labelColour(scan: Scan, label: Stored): number {
   return channel(5) | (channel(3) << 8) | (channel(1) << 16);
 }
 
-/** From dark red to yellow, for a share from 0 to 1. White would look like the image's own greys. */
-export function heatColour(share: number): number {
-  const channel = (level: number): number => Math.round(255 * clamp(level, 0, 1));
-  return channel(0.45 + 1.6 * share) | (channel(1.4 * share - 0.4) << 8);
-}
+/** What the reader has chosen for an overlay of values. Null leaves it to the scan. */
+export type Tint = Pick<View, "heat" | "colourMap">;
+
+const SUV_RANGE = 6;
 
 /**
  * The real values at the two ends of the colours. A scan's own window leaves out its faintest and its brightest
- * voxels, so the range starts at zero and goes twice as far, and a hot spot differs from ordinary tissue.
+ * voxels, so the range starts at zero and goes twice as far, and a hot spot differs from ordinary tissue. SUVs
+ * have one range, so that a colour means the same in every study.
  */
 export function heatRange(scan: Scan, chosen: View["heat"]): [number, number] {
   const { centre, width } = defaultWindow(scan);
-  const from = Math.min(0, centre - width / 2);
-  return chosen ?? [from, from + 2 * (centre + width / 2 - from)];
+  const [from, factor] = [Math.min(0, centre - width / 2), suvFactor(scan)];
+  return chosen ?? (factor ? [0, SUV_RANGE / factor] : [from, from + 2 * (centre + width / 2 - from)]);
 }
 
-/** From a stored value to its colour, or to null where the image is left as it is. */
-export function overlayColours(scan: Scan, heat: View["heat"]): (stored: Stored) => number | null {
-  const [from, to] = heatRange(scan, heat);
-  return (stored) => {
-    if (scan.labels) {
+/** From a stored value to its colour as 0xAABBGGRR, or to null where the image is left as it is. */
+export function overlayColours(scan: Scan, { heat, colourMap }: Tint): (stored: Stored) => number | null {
+  if (scan.labels) {
+    return (stored) => {
       const id = labelId(scan, stored);
-      return id ? labelColour(scan, id) : null;
-    }
+      return id ? labelColour(scan, id) | OPAQUE : null;
+    };
+  }
+  const [from, to] = heatRange(scan, heat);
+  const shades = shadesOf(colourMapOf(scan, colourMap));
+  return (stored) => {
     const value = Number(stored) * scan.slope + scan.intercept;
-    return value && value > from ? heatColour((value - from) / (to - from)) : null;
+    const shade = Math.round(Math.min(1, (value - from) / (to - from)) * (SHADES - 1));
+    return value && value > from ? (shades[shade] ?? null) : null;
   };
 }
 
 export const cssColour = (colour: number): string =>
-  `rgb(${colour & 255} ${(colour >> 8) & 255} ${colour >> 16})`;
+  `rgb(${colour & 255} ${(colour >> 8) & 255} ${(colour >> 16) & 255})`;

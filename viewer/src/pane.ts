@@ -332,8 +332,8 @@ export class Pane {
   }
 }
 
-export function greysOf({ window, invert, opacity, heat, channel, inks, mixed }: Greys): Greys {
-  return { window, invert, opacity, heat, channel, inks, mixed };
+export function greysOf({ window, invert, opacity, heat, colourMap, channel, inks, mixed }: Greys): Greys {
+  return { window, invert, opacity, heat, colourMap, channel, inks, mixed };
 }
 
 export const sameGreys = (a: Greys, b: Greys): boolean =>

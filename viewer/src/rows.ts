@@ -20,10 +20,10 @@ export class Rows {
     private readonly events: RowEvents,
   ) {}
 
-  open(scan: Scan): void {
+  open(scan: Scan, view: Record<string, string> = {}): void {
     if (scan.name === this.selected) return;
     this.events.leaving();
-    location.hash = this.linkTo(scan);
+    location.hash = this.linkTo(scan, view);
   }
 
   make(scan: Scan, title: string, summary: string): HTMLElement {
@@ -63,8 +63,8 @@ export class Rows {
     parts.find(({ dataset }) => dataset.key === key)?.focus({ preventScroll: true });
   }
 
-  private linkTo({ name, version }: Scan): string {
-    const link = { scan: name, listed: String(version), opener: this.login.visit };
+  private linkTo({ name, version }: Scan, view: Record<string, string> = {}): string {
+    const link = { scan: name, listed: String(version), opener: this.login.visit, ...view };
     return `#${new URLSearchParams(link).toString()}`;
   }
 }

@@ -4,7 +4,7 @@ import type { Pixels, Scan } from "./api";
 import { find, setText } from "./dom";
 import { storedAt } from "./label_ids";
 import type { Status } from "./messages";
-import { cssColour, overlayColours } from "./palette";
+import { cssColour, overlayColours, type Tint } from "./palette";
 import { labelText, realValue } from "./text";
 
 export interface Report {
@@ -13,7 +13,7 @@ export interface Report {
   status: Status;
   reading: Record<"position" | "voxel" | "value", string> | null;
   /** `stored` is null outside the overlay, and undefined until it is known. */
-  overlay: { scan: Scan; heat: [number, number] | null; stored: Pixels | null | undefined } | null;
+  overlay: { scan: Scan; tint: Tint; stored: Pixels | null | undefined } | null;
 }
 
 function drawOverlay(overlay: Report["overlay"]): void {
@@ -22,11 +22,11 @@ function drawOverlay(overlay: Report["overlay"]): void {
     null,
   ];
   if (overlay?.stored) {
-    const { scan, heat, stored } = overlay;
-    colour = overlayColours(scan, heat)(storedAt(scan, stored));
+    const { scan, tint, stored } = overlay;
+    colour = overlayColours(scan, tint)(storedAt(scan, stored));
     text = !scan.labels ? realValue(scan, stored) : colour === null ? "none" : labelText(scan, stored);
   }
-  setText("label-kind", overlay?.heat ? "Overlay" : "Label");
+  setText("label-kind", overlay && !overlay.scan.labels ? "Overlay" : "Label");
   setText("label", text);
   find("label", HTMLElement).style.borderColor = colour === null ? "transparent" : cssColour(colour);
 }

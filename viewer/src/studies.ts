@@ -1,8 +1,9 @@
-// The side bar's list of the open scan's patient: all their scans, study by study, and the way to the prior.
+// The side bar's list of the open scan's patient: all their scans, study by study, and the ways to the prior and to a fusion.
 
 import { listScans, type Scan } from "./api";
 import { PATIENT_KEYS, differ, otherPatients } from "./attributes";
 import { find, make, setText } from "./dom";
+import { fusionFor, kindOf, type Fusion } from "./fusion";
 import type { Login } from "./login";
 import { byStudy, dateOf, kinship, priorOf } from "./patients";
 import type { Rows } from "./rows";
@@ -24,6 +25,7 @@ export class Studies {
     private readonly scans: Scans,
     private readonly rows: Rows,
     private readonly openBeside: (scan: Scan) => void,
+    private readonly fuse: (fusion: Fusion) => void,
   ) {
     find("refresh", HTMLElement).addEventListener("click", () => void this.load());
     setInterval(() => {
@@ -62,6 +64,14 @@ export class Studies {
     button.hidden = !prior;
     button.textContent = prior ? `Compare with ${dateOf(prior)}` : "";
     button.onclick = prior ? () => this.openBeside(prior) : null;
+    const fusion = scan ? fusionFor(scan, own) : undefined;
+    const partner = fusion && (fusion.over === scan ? fusion.under : fusion.over);
+    Object.assign(find("fuse", HTMLButtonElement), {
+      hidden: !fusion,
+      textContent: partner ? `Fuse with ${kindOf(partner)}` : "",
+      title: fusion ? `Draw ${nameText(fusion.over.name)} over ${nameText(fusion.under.name)}` : "",
+      onclick: fusion ? () => this.fuse(fusion) : null,
+    });
   }
 
   private row(scan: Scan): HTMLElement {

@@ -2,6 +2,7 @@
 
 import { hasOwnColours, type DisplayWindow, type Failure, type Scan } from "./api";
 import { labelId, labelName, storedAt } from "./label_ids";
+import { suvFactor } from "./suv";
 import { clamp } from "./vector";
 
 const VALUE_DIGITS = [7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17];
@@ -41,6 +42,13 @@ export function labelText(scan: Scan, stored: ArrayLike<number>): string {
   return `${id} ${labelName(scan, id)}`.trim();
 }
 
+/** A range of real values, in SUV if that is known. */
+export function rangeText(scan: Scan, from: number, to: number): string {
+  const factor = suvFactor(scan);
+  if (factor) return `SUV ${short(from * factor, 3)} to ${short(to * factor, 3)}`;
+  return `${short(from)} to ${short(to)} ${scan.unit ?? ""}`.trimEnd();
+}
+
 /** With enough digits that no other stored value reads the same. */
 export function realValue(scan: Scan, stored: ArrayLike<number>): string {
   if (scan.type === "rgb8") return `RGB ${Array.from(stored).join(", ")}`;
@@ -49,6 +57,8 @@ export function realValue(scan: Scan, stored: ArrayLike<number>): string {
   const texts = VALUE_DIGITS.map((digits) => short(voxel * scan.slope + scan.intercept, digits));
   const value =
     texts.find((text) => round((Number(text) - scan.intercept) / scan.slope) === voxel) ?? texts[0] ?? "";
+  const [factor, real] = [suvFactor(scan), voxel * scan.slope + scan.intercept];
+  if (factor) return `SUV ${(real * factor).toFixed(2)} (${`${short(real)} ${scan.unit ?? ""}`.trimEnd()})`;
   return scan.unit ? `${value} ${scan.unit}` : value;
 }
 

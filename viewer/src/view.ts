@@ -2,6 +2,7 @@
 
 import type { DisplayWindow, Scan, SlabMode } from "./api";
 import { channelCount, initialFrames, stepTime, type Frames } from "./frames";
+import type { ColourMap } from "./colour_maps";
 import type { Space } from "./space";
 import {
   add,
@@ -52,6 +53,7 @@ export interface View extends Frames {
   labelsVersion: number; // The one that the reader, or the maker of the link, last saw. 0 if none.
   opacity: number;
   heat: [number, number] | null; // The range of an overlay of values, if the reader has chosen one.
+  colourMap: ColourMap | null; // Likewise.
 }
 
 /** A scan on screen. */
@@ -128,6 +130,7 @@ export function initialView(space: Space): View {
     labelsVersion: 0,
     opacity: DEFAULT_OPACITY,
     heat: null,
+    colourMap: null,
   };
 }
 

@@ -171,7 +171,7 @@ export class Viewer {
 
   /** As the callback of `Scans`. */
   revised(scan: Scan, retagged: string[]): void {
-    this.labels.described(scan);
+    this.labels.described(scan, retagged);
     if (scan.name !== this.name) return;
     if (retagged.length > 0) {
       this.notify("attributes", `This scan's attributes have been changed: ${retagged.join(", ")}.`);
@@ -185,7 +185,7 @@ export class Viewer {
     const view = this.open?.view;
     if (!view) return;
     [view.labels, view.labelsVersion] = view.labels === name ? [null, 0] : [name, version];
-    view.heat = null;
+    view.heat = view.colourMap = null;
     view.opacity ||= DEFAULT_OPACITY;
     this.changed();
   }
@@ -209,7 +209,9 @@ export class Viewer {
       status: this.source.status,
       reading: this.open && spot && this.probe.describe(this.open.space, spot.point),
       overlay:
-        scan && spot ? { scan, heat: this.heat, stored: spot.labelVoxel && this.probe.overlaid } : null,
+        scan && spot && this.open
+          ? { scan, tint: this.open.view, stored: spot.labelVoxel && this.probe.overlaid }
+          : null,
     };
   }
 

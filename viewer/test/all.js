@@ -1,6 +1,7 @@
 import "./attributes.test.js";
 import "./connection.test.js";
 import "./depth.test.js";
+import "./fusion.test.js";
 import "./layers.test.js";
 import "./marks.test.js";
 import "./patch.test.js";

@@ -10,6 +10,7 @@
 #include "formats/dicom/inflated.h"
 #include "formats/dicom/palette.h"
 #include "formats/dicom/series.h"
+#include "formats/dicom/uptake.h"
 #include "formats/paths.h"
 
 namespace microtome::formats {
@@ -284,6 +285,8 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
       return refuse(slice.path(), "only one of it and {} is MONOCHROME1 or INVERSE", first.name());
     }
   }
+  if (std::ranges::all_of(slices, [](const Frame& slice) { return slice.scaling.slope == 0; }))
+    return refuse(first.path(), "its Rescale Slope is zero");
   volume.window = window_of(slices[slices.size() / 2], doubts);
   volume.doubts.insert(volume.doubts.end(), doubts.begin(), doubts.end());
   reader.computed &= sample != Sample::rgb8;
@@ -447,7 +450,8 @@ Result<Reader> open_dicom(const Opening& opening) {
   MT_TRY(describe_values(slices, reader));
   MT_TRY(apply_palette(opening, slices, reader));
   const dicom::Elements first = MT_TRY(dicom::read_elements(slices[0].path()));
-  reader.attributes = MT_TRY(with_tags({}, attributes_of(first, opening.options.keep_patient)));
+  reader.attributes =
+      MT_TRY(with_tags(dicom::suv_attributes(slices), attributes_of(first, opening.options.keep_patient)));
   std::vector<PlaneMix> planes = MT_TRY(dicom::place_time_points(opening, slices, volume));
   if (opening.options.depth != DepthAxis::time) dicom::read_times(opening, slices, first, volume);
   MT_TRY(read_planes(opening, std::move(contents.listing), std::move(slices), std::move(planes), reader));

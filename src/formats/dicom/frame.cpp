@@ -1,6 +1,7 @@
 #include "formats/dicom/frame.h"
 
 #include "formats/dicom/description.h"
+#include "formats/dicom/uptake.h"
 #include "formats/space.h"
 #include "formats/text.h"
 
@@ -262,6 +263,7 @@ Result<std::vector<Frame>> frames_of(const Elements& elements, const OpenOptions
     frame.rank = rank_of(own, frame);
     MT_TRY(read_values(elements, own, *image, frame));
     read_identity(own, frame);
+    frame.uptake = read_uptake(own, frame);
     frames.push_back(std::move(frame));
   }
   if (frames.size() > 1) return frames;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "formats/codecs/codecs.h"
+#include "formats/dicom/date_time.h"
 #include "formats/dicom/lookup.h"
 #include "formats/open.h"
 #include "formats/sample.h"
@@ -60,7 +61,6 @@ struct Padding {
 // What orders the frames at one position if no attribute names their time points, most telling first.
 enum class Clue : std::uint8_t { image_index, reference_time, clock, trigger, instance, content_time };
 inline constexpr std::size_t kClues = 6;
-inline constexpr double kDaySeconds = 86400;
 
 // How large a file says that its series is. Zero if it does not say.
 struct StatedCounts {
@@ -120,6 +120,7 @@ inline auto series_key(const Image& image) {
 inline bool same_series(const Image& a, const Image& b) { return series_key(a) == series_key(b); }
 
 class Inflated;
+struct Uptake;
 
 struct Frame {
   std::shared_ptr<const Image> image;
@@ -142,6 +143,7 @@ struct Frame {
   std::optional<double> thickness;
   Scaling scaling;
   Voi voi;
+  std::shared_ptr<const Uptake> uptake;  // Only a PET has it.
 
   // What tells frames at one position apart: first the kind of picture, then the time.
   std::string contrast;

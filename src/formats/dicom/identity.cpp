@@ -32,16 +32,6 @@ std::string settings_of(const Lookup& own) {
   return settings;
 }
 
-// A time is HHMMSS.FFFFFF, and may stop after any part. Old files put colons between them.
-double seconds_of_day(std::string_view time) {
-  std::string digits(time.substr(0, time.find_first_of("+-")));
-  std::erase(digits, ':');
-  digits.resize(std::max<std::size_t>(digits.size(), 6), '0');
-  const double number = parse_number(digits).value_or(0);
-  if (!(number >= 0 && number < 1e6)) return 0;
-  return number - (40 * std::floor(number / 100)) - (2400 * std::floor(number / 10000));
-}
-
 // When the frame was acquired. Every month counts as 31 days, which keeps the order.
 double clock_of(const Lookup& own) {
   using enum Tag;
@@ -55,7 +45,7 @@ double clock_of(const Lookup& own) {
           .value_or(0);
   const std::uint32_t day = (((date / 10000 * 12) + (date / 100 % 100)) * 31) + (date % 100);
   return (kDaySeconds * day) +
-         seconds_of_day(joined ? moment.substr(kDateDigits) : own.text(acquisition_time));
+         seconds_of_day(joined ? moment.substr(kDateDigits) : own.text(acquisition_time)).value_or(0);
 }
 
 // Siemens' CT scanners write the cardiac phase as a scan option, such as TP75PC0750.
@@ -124,7 +114,7 @@ void read_identity(const Lookup& own, Frame& frame) {
   for (const double index : own.all_numbers(dimension_indices)) frame.indices.push_back(index);
   frame.clues = {number(image_index),     number(reference_time),
                  clock_of(own),           number(trigger_time) + number(trigger_delay),
-                 number(instance_number), seconds_of_day(own.text(content_time))};
+                 number(instance_number), seconds_of_day(own.text(content_time)).value_or(0)};
 }
 
 StatedCounts stated_counts(const Lookup& file) {

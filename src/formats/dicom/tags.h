@@ -33,17 +33,22 @@ enum class Kind : std::uint8_t {
   X(series_date, 0x0008'0021, text) \
   X(acquisition_date, 0x0008'0022, text) \
   X(acquisition_moment, 0x0008'002A, text) \
+  X(series_time, 0x0008'0031, text) \
   X(acquisition_time, 0x0008'0032, text) \
   X(content_time, 0x0008'0033, text) \
   X(modality, 0x0008'0060, text) \
+  X(manufacturer, 0x0008'0070, text) \
   X(code_value, 0x0008'0100, text) \
   X(study_description, 0x0008'1030, text) \
   X(series_description, 0x0008'103E, text) \
   X(frame_type, 0x0008'9007, text) \
   X(complex_component, 0x0008'9208, text) \
+  X(creator_0009, 0x0009'0010, text) \
+  X(ge_scan_moment, 0x0009'100D, text) \
   X(patient_name, 0x0010'0010, text) \
   X(patient_id, 0x0010'0020, text) \
   X(patient_id_issuer, 0x0010'0021, text) \
+  X(patient_weight, 0x0010'1030, text) \
   X(body_part, 0x0018'0015, text) \
   X(scan_options, 0x0018'0022, text) \
   X(slice_thickness, 0x0018'0050, text) \
@@ -55,7 +60,12 @@ enum class Kind : std::uint8_t {
   X(trigger_time, 0x0018'1060, text) \
   X(frame_time, 0x0018'1063, text) \
   X(frame_time_vector, 0x0018'1065, text) \
+  X(injection_time, 0x0018'1072, text) \
+  X(injected_dose, 0x0018'1074, text) \
+  X(half_life, 0x0018'1075, text) \
+  X(injection_moment, 0x0018'1078, text) \
   X(kernel, 0x0018'1210, text) \
+  X(frame_duration, 0x0018'1242, text) \
   X(flip_angle, 0x0018'1314, text) \
   X(primary_angle_increment, 0x0018'1520, text) \
   X(location_vector, 0x0018'2005, text) \
@@ -64,6 +74,7 @@ enum class Kind : std::uint8_t {
   X(effective_echo_time, 0x0018'9082, float64) \
   X(b_value, 0x0018'9087, float64) \
   X(gradient, 0x0018'9089, float64) \
+  X(frame_reference_moment, 0x0018'9151, text) \
   X(spin_labelling, 0x0018'9257, text) \
   X(energy_processing, 0x0018'9363, nested) \
   X(energy_characteristics, 0x0018'9364, nested) \
@@ -71,6 +82,9 @@ enum class Kind : std::uint8_t {
   X(energy, 0x0018'937C, float64) \
   X(material, 0x0018'937D, code) \
   X(materials, 0x0018'9381, nested) \
+  X(decay_moment, 0x0018'9701, text) \
+  X(decay_corrected, 0x0018'9758, text) \
+  X(attenuation_corrected, 0x0018'9759, text) \
   X(data_type, 0x0018'9808, text) \
   X(creator_0019, 0x0019'0010, text) \
   X(mosaic_slices, 0x0019'100A, uint16) \
@@ -115,6 +129,7 @@ enum class Kind : std::uint8_t {
   X(rows, 0x0028'0010, uint16) \
   X(columns, 0x0028'0011, uint16) \
   X(pixel_spacing, 0x0028'0030, text) \
+  X(corrections, 0x0028'0051, text) \
   X(bits_allocated, 0x0028'0100, uint16) \
   X(bits_stored, 0x0028'0101, uint16) \
   X(high_bit, 0x0028'0102, uint16) \
@@ -156,6 +171,7 @@ enum class Kind : std::uint8_t {
   X(creator_0053, 0x0053'0010, text) \
   X(ge_energy, 0x0053'1075, text) \
   X(energy_window_vector, 0x0054'0010, uint16) \
+  X(tracers, 0x0054'0016, nested) \
   X(detector_vector, 0x0054'0020, uint16) \
   X(detectors, 0x0054'0022, list) \
   X(phase_vector, 0x0054'0030, uint16) \
@@ -168,6 +184,8 @@ enum class Kind : std::uint8_t {
   X(time_slice_vector, 0x0054'0100, uint16) \
   X(time_slices, 0x0054'0101, uint16) \
   X(pet_units, 0x0054'1001, text) \
+  X(suv_type, 0x0054'1006, text) \
+  X(decay_correction, 0x0054'1102, text) \
   X(reference_time, 0x0054'1300, text) \
   X(image_index, 0x0054'1330, uint16) \
   X(segmentation_type, 0x0062'0001, text) \
@@ -178,6 +196,8 @@ enum class Kind : std::uint8_t {
   X(segment_colour, 0x0062'000D, uint16) \
   X(maximum_fraction, 0x0062'000E, uint16) \
   X(uih_tiles, 0x0065'1051, list) \
+  X(creator_0071, 0x0071'0010, text) \
+  X(siemens_decay_moment, 0x0071'1022, text) \
   X(creator_2001, 0x2001'0010, text) \
   X(philips_b_value, 0x2001'1003, float32) \
   X(philips_slices, 0x2001'1018, uint32) \
@@ -192,7 +212,10 @@ enum class Kind : std::uint8_t {
   X(presentation_shape, 0x2050'0020, text) \
   X(dose_units, 0x3004'0002, text) \
   X(frame_offsets, 0x3004'000C, text) \
-  X(dose_scaling, 0x3004'000E, text)
+  X(dose_scaling, 0x3004'000E, text) \
+  X(creator_7053, 0x7053'0010, text) \
+  X(philips_suv_factor, 0x7053'1000, text) \
+  X(philips_activity_factor, 0x7053'1009, text)
 // clang-format on
 
 // The patient's name and id tell patients apart. No message shows them, and they are stored only on request.

@@ -178,7 +178,9 @@ Result<> read_values(const Elements& elements, const Lookup& own, Image& image, 
                     "its Dose Grid Scaling and its Rescale Slope or Intercept give different doses");
     scaling.slope = dose;
   }
-  if (scaling.slope == 0) return refuse(own.path(), "its Rescale Slope or Dose Grid Scaling is zero");
+  // A PET scales each slice by its brightest voxel, so one that caught no counts may have a slope of zero.
+  if (scaling.slope == 0 && image.modality != "PT")
+    return refuse(own.path(), "its Rescale Slope or Dose Grid Scaling is zero");
   scaling.unit = rescale_unit(own, image);
   if (const auto items = elements.list(Tag::modality_lut); !items.empty() && !items[0].empty()) {
     if (rescaled) return refuse(own.path(), "has both a Modality LUT and a Rescale Slope or Intercept");

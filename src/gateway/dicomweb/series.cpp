@@ -1,5 +1,6 @@
 #include "gateway/dicomweb/series.h"
 
+#include "base/suv.h"
 #include "formats/text.h"
 #include "geometry/lattice.h"
 
@@ -89,6 +90,17 @@ void put_scaling(DataSet& image, const Volume& volume, std::string_view sop_clas
   if (volume.window->width < 1) image.put({"00281056", "CS"}, "LINEAR_EXACT");
   image.put_number({"00281050", "DS"}, volume.window->centre);
   image.put_number({"00281051", "DS"}, volume.window->width);
+}
+
+// The times from which a viewer would work out the SUV are not stored, so the rescaling leads to it.
+Volume in_suv(DataSet& image, Volume volume, double factor) {
+  image.put({"00541001", "CS"}, "GML");  // Units
+  image.put({"00541006", "CS"}, "BW");   // SUV Type
+  volume.unit = "g/ml{SUVbw}";
+  volume.slope *= factor;
+  volume.intercept *= factor;
+  if (volume.window) volume.window = {volume.window->centre * factor, volume.window->width * factor};
+  return volume;
 }
 
 void put_geometry(DataSet& image, const ScanInfo& scan, const std::string& series_uid) {
@@ -230,8 +242,11 @@ DataSet Series::image_attributes() const {
   image.put({"00082111", "ST"}, "A plane of a stored volume");
   put_class(image, class_of(scan));
   put_pixel_form(image, scan.volume);
-  if (scan.volume.type != VoxelType::rgb8)
-    put_scaling(image, picked_volume(scan.volume, {frame_.time, frame_.channel}).value(), class_of(scan));
+  if (scan.volume.type != VoxelType::rgb8) {
+    const Volume own = picked_volume(scan.volume, {frame_.time, frame_.channel}).value();
+    const std::optional<double> factor = own.labels ? std::nullopt : suv_factor(scan.attributes);
+    put_scaling(image, factor ? in_suv(image, own, *factor) : own, class_of(scan));
+  }
   put_geometry(image, scan, uid_.substr(0, uid_.rfind(kBeforeFrame)));
   return image;
 }

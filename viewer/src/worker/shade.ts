@@ -1,9 +1,10 @@
 // Window and level: turns full-depth pixels into screen colours.
 
 import { hasOwnColours, type Curve, type Scan } from "../api";
+import { onCurve } from "../curve";
 import { storedAt } from "../label_ids";
 import type { Greys } from "../messages";
-import { overlayColours } from "../palette";
+import { overlayColours, type Tint } from "../palette";
 import { clamp } from "../vector";
 import type { Slice } from "./stream";
 
@@ -17,11 +18,10 @@ function opaqueGrey(level: number): number {
 export function tint(
   scan: Scan,
   { pixels, inside, width, height }: Slice,
-  { opacity, heat }: Pick<Greys, "opacity" | "heat">,
+  chosen: Tint & Pick<Greys, "opacity">,
   out: Uint32Array,
 ): void {
-  const colourOf = overlayColours(scan, heat);
-  const share = Math.round(opacity * 256);
+  const colourOf = overlayColours(scan, chosen);
   // Red and blue are mixed in one multiplication, and green in another.
   let [low, high, redBlue, green, kept] = [NaN, NaN, 0, 0, 256];
   const wide = scan.type === "uint64" ? 1 : 0;
@@ -34,10 +34,11 @@ export function tint(
       if (pixels[i << wide] !== low || pixels[(i << wide) + wide] !== high) {
         low = pixels[i << wide] ?? 0;
         high = pixels[(i << wide) + wide] ?? 0;
-        const colour = colourOf(storedAt(scan, pixels, i));
-        kept = colour === null ? 256 : 256 - share;
-        redBlue = ((colour ?? 0) & 0xff00ff) * share;
-        green = ((colour ?? 0) & 0xff00) * share;
+        const colour = colourOf(storedAt(scan, pixels, i)) ?? 0;
+        const share = Math.round((chosen.opacity * (colour >>> 24) * 256) / 255);
+        kept = 256 - share;
+        redBlue = (colour & 0xff00ff) * share;
+        green = (colour & 0xff00) * share;
       }
       if (kept === 256) continue;
       const under = out[i] ?? 0;
@@ -47,19 +48,6 @@ export function tint(
         (((green + (under & 0xff00) * kept) >>> 8) & 0xff00);
     }
   }
-}
-
-/** The curve goes on level at both ends. */
-function along(curve: Curve, x: number): number {
-  let [next, end] = [0, curve.length];
-  while (next < end) {
-    const middle = (next + end) >> 1;
-    if ((curve[middle]?.[0] ?? 0) < x) next = middle + 1;
-    else end = middle;
-  }
-  const [from, to] = [curve[next - 1], curve[next]];
-  if (!from || !to) return (from ?? to)?.[1] ?? 0;
-  return from[1] + ((to[1] - from[1]) * (x - from[0])) / (to[0] - from[0]);
 }
 
 export class Shader {
@@ -91,7 +79,7 @@ export class Shader {
   /** Pixels outside the scan are black whatever the window, so that they never look like tissue. */
   shade(scan: Scan, slice: Slice, out: Uint32Array): void {
     if (hasOwnColours(scan)) {
-      tint(scan, slice, { opacity: 1, heat: null }, out.fill(BLACK));
+      tint(scan, slice, { opacity: 1, heat: null, colourMap: null }, out.fill(BLACK));
       return;
     }
     const { pixels, inside, width, height } = slice;
@@ -109,7 +97,7 @@ export class Shader {
   private colour(stored: number): number {
     if (Number.isNaN(stored)) return this.lowest;
     let level = stored * this.gain + this.bias;
-    if (this.curve) level = 255 * Math.abs(Number(this.invert) - along(this.curve, level));
+    if (this.curve) level = 255 * Math.abs(Number(this.invert) - onCurve(this.curve, level));
     return opaqueGrey((clamp(level, 0, 255) + 0.5) | 0);
   }
 
