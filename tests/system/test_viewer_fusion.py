@@ -90,7 +90,7 @@ def test_every_client_reads_the_suv_and_other_voxels_do_not_inherit_it(
         assert activity[12].max() * factor == pytest.approx(suv, rel=1e-6)
         with pytest.raises(ValueError, match="the files give no weight"):
             _ = client.open("no-weight").info.suv_factor
-    assert f"SUV          real value x {factor:.9g}" in cluster("info", "pet")
+    assert f"SUV          real value x {factor:.9g}" in cluster("info", "pet").stdout
     assert float(json.loads(gateway.get("/v1/scans/pet").body)["attributes"]["suv_factor"]) == factor
 
     (series,) = search(gateway, "series", SeriesNumber=2)
@@ -107,7 +107,7 @@ def test_every_client_reads_the_suv_and_other_voxels_do_not_inherit_it(
         client.ingest("pet", activity * np.float32(factor), replace=True)
         with pytest.raises(ValueError, match="stored without weight"):
             _ = client.open("pet").info.suv_factor
-    assert "SUV          unknown: it was stored without" in other("info", "pet")
+    assert "SUV          unknown: it was stored without" in other("info", "pet").stdout
 
 
 def test_a_pet_is_offered_over_its_ct_and_a_link_keeps_the_fusion(gateway, browser, suv):
