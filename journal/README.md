@@ -182,6 +182,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [How the viewer draws](viewer-drawing.md)
 - [Two scans side by side](side-by-side.md)
 - [Time points and channels in the viewer](frames-in-the-viewer.md)
+- [SUV, and a PET over its CT](suv-and-fusion.md)
 - [Binding Python without NumPy's C interface](python-binding.md)
 - [Python through a gateway, and in other processes](python-transports.md)
 - [Replacing a scan with bare voxels](replacing-metadata.md)

@@ -104,7 +104,7 @@ def test_every_client_reads_the_suv_and_other_voxels_do_not_inherit_it(
     other("restore", tmp_path / "backup")
     with mt.connect(other.dir) as client:
         assert client.open("pet").info.suv_factor == factor
-        client.ingest("pet", activity * np.float32(factor), replace=True)
+        client.ingest("pet", activity * np.float32(factor), replace=True, metadata="keep")
         with pytest.raises(ValueError, match="stored without weight"):
             _ = client.open("pet").info.suv_factor
     assert "SUV          unknown: it was stored without" in other("info", "pet").stdout

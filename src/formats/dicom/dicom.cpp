@@ -285,8 +285,7 @@ Result<> describe_values(const std::vector<Frame>& slices, Reader& reader) {
       return refuse(slice.path(), "only one of it and {} is MONOCHROME1 or INVERSE", first.name());
     }
   }
-  if (std::ranges::all_of(slices, [](const Frame& slice) { return slice.scaling.slope == 0; }))
-    return refuse(first.path(), "its Rescale Slope is zero");
+  if (!reader.computed && scaling.slope == 0) return refuse(first.path(), "its Rescale Slope is zero");
   volume.window = window_of(slices[slices.size() / 2], doubts);
   volume.doubts.insert(volume.doubts.end(), doubts.begin(), doubts.end());
   reader.computed &= sample != Sample::rgb8;
