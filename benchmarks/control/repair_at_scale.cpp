@@ -151,8 +151,11 @@ class Links {
     for (const Strand* strand : strands_) {
       for (const NodeId node : {strand->taker, strand->source}) sums[node] += strand->rate;
     }
-    const auto share = [&](NodeId node) { return in_a_tick(options_.machine_mb_s * pace_[node]) / sums[node]; };
-    for (Strand* strand : strands_) strand->rate *= std::min({1.0, share(strand->taker), share(strand->source)});
+    const auto share = [&](NodeId node) {
+      return in_a_tick(options_.machine_mb_s * pace_[node]) / sums[node];
+    };
+    for (Strand* strand : strands_)
+      strand->rate *= std::min({1.0, share(strand->taker), share(strand->source)});
   }
 
   sim::Scheduler& clock_;

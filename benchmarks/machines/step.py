@@ -16,11 +16,12 @@ from typing import Any
 
 sys.dont_write_bytecode = True  # The folder stays as it was sent, so that it can be brought up to date.
 
-from machine import PACK, Machine, await_nodes, call, program, require  # noqa: E402
+from machine import PACK, Machine, await_nodes, call, program, require, sleep_until  # noqa: E402
 from plan import SCENARIOS, Scenario, Site, timetable  # noqa: E402
 from play import keep_links_awake, serve, view  # noqa: E402
 
 START_PATIENCE_S = 240
+JOIN_GAP_S = 0.15
 PLANTERS = 8  # Machines. Each scan is a call to every holder, so more would only queue.
 
 
@@ -52,6 +53,7 @@ def start(machine: Machine, arguments: argparse.Namespace) -> None:
         disks = [machine.home / f"disks/{disk}" for disk in range(shape["disks_per_node"])]
         options = ["--address", site.host(machine.index), "--rack", site.rack(machine.index)]
         options += ["--cache-mb", shape["cache_mb_per_node"], "--dir", machine.node_dir, "--disk", *disks]
+        sleep_until(arguments.at + machine.index * JOIN_GAP_S)
         require(build, "join", PACK / "keys/join.json", *options)
         (machine.home / "first-build").write_text(build)
     (machine.home / "lost").unlink(missing_ok=True)
@@ -225,6 +227,10 @@ def main() -> None:
         options.set_defaults(step=step)
         if step in (start, load, prepare, restart, settle):
             options.add_argument("build")
+        if step is start:
+            options.add_argument(
+                "--at", type=int, default=0, help="Seconds since 1970. The machines then join in their order"
+            )
         if step is settle:
             options.add_argument("--seconds", type=int, default=540, help="Then it gives up")
         if step in (play, restart):

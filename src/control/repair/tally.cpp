@@ -10,10 +10,9 @@ namespace {
 
 constexpr Duration kAuditTime = 5s;
 constexpr Duration kAssessTime = 4s;
-constexpr std::uint64_t kMaxCountedExtents = 50'000'000;  // Past this, one dead node's share is estimated.
-
-// With more degraded versions than this, shares are estimated as even ones, which needs no placement.
-constexpr std::size_t kMaxPlacedScans = 10'000;
+// Past either, the shares of one absent rack are estimated as even ones, which needs no placement.
+constexpr std::uint64_t kMaxCountedExtents = 50'000'000;
+constexpr std::size_t kMaxPlacedScans = 10'000;  // That are degraded.
 
 // Every member is in one of the first three, unless it is forgotten.
 struct Attendance {
@@ -327,7 +326,7 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
   });
   const ScanVisitor note = std::bind_front(&Counter::note_if_degraded, &counter);
   any_may_be_short ? for_each_scan(note) : for_each_in(&Mirror::incomplete, note);
-  const bool many = counter.degraded().size() > kMaxPlacedScans;
+  const bool many = counter.degraded().size() > kMaxPlacedScans || tally.extents > kMaxCountedExtents;
   const Time deadline = context_.runtime.now() + kAssessTime;
   for (DegradedScan& degraded : counter.degraded()) {
     ScanState& scan = degraded.scan;
@@ -336,7 +335,7 @@ Tally ReplicaAudit::tally(const LiveNodes& live) {
     const ExtentId resumed_at = scan.assessed_end;
     const bool in_doubt = resumed_at < scan.extents && !even && short_nodes.size() > 1 &&
                           (!scan.layout->has_cubes() || overlap(shares.among(scan, short_nodes)));
-    const bool worth_counting = !many && !degraded.absent.empty() && tally.extents <= kMaxCountedExtents;
+    const bool worth_counting = !many && !degraded.absent.empty();
     if (in_doubt || worth_counting) assess_further(context_, scan, nodes, deadline);
     if (scan.assessed_end > resumed_at)
       with([&](Mirror& mirror) { keep_assessment(mirror.scan(degraded.name), scan); });
