@@ -173,6 +173,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 
 - [The viewer's one store of scans](one-store-of-scans.md)
 - [One gateway for many users](sharing-a-gateway.md)
+- [Following a presenter](following-a-presenter.md)
 - [Making the gateway's memory option a bound](gateway-memory.md)
 - [What a stalled reader may hold in a gateway](gateway-stalls.md)
 - [Versions through gateways that remember nobody](gateway-versions.md)

@@ -1,1 +1,1 @@
-microtome_module(access mt_store mt_wire OpenSSL::SSL)
+microtome_module(access mt_catalog mt_store mt_wire OpenSSL::SSL)

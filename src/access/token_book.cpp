@@ -210,7 +210,9 @@ std::set<std::string> TokenBook::prefixes() const {
   const auto add = [&](const std::vector<std::string>& texts) {
     for (const wire::Scope& scope : parse_scopes(texts)) all.insert(scope.prefix);
   };
-  for (const Grant& grant : grants()) add(scopes_of(grant));
+  for (const Grant& grant : grants()) {
+    if (!grant.is_session()) add(scopes_of(grant));  // Any reader can choose a presentation's prefix.
+  }
   for (const Group& group : groups()) add(group.grants);
   return all;
 }

@@ -7,6 +7,7 @@
 #include "cli/life.h"
 #include "cluster/call_all.h"
 #include "cluster/local/local_plan.h"
+#include "wire/presentation_calls.h"
 
 namespace microtome::cli {
 namespace {
@@ -42,7 +43,8 @@ std::string table(const std::vector<access::Grant>& grants) {
         grant.expires_unix_s == 0 ? "never" : fmt::format("{:%FT%TZ}", fmt::gmtime(grant.expires_unix_s));
     std::vector<std::string> rights = access::scopes_of(grant);
     for (const std::string& group : grant.groups) rights.push_back("group:" + group);
-    if (grant.is_session()) rights.emplace_back("(session)");
+    if (grant.is_session())
+      rights.emplace_back(wire::is_presentation(grant.id) ? "(presentation)" : "(session)");
     const auto ends_it = [&](const access::Grant& other) {
       return other.id == grant.begun_by && other.revoked;
     };

@@ -25,6 +25,7 @@
 #include "cluster/monitoring/metrics_server.h"
 #include "cluster/monitoring/node_log.h"
 #include "cluster/name_gate.h"
+#include "cluster/presentation_board.h"
 #include "cluster/process.h"
 #include "cluster/token_service.h"
 #include "control/agent.h"
@@ -239,6 +240,7 @@ class Node {
     supervisor_.install(*server_);
     Eraser::install(*server_, dir_);
     tokens_.install(*server_);
+    presentations_.install(*server_, config_.token_key);
     enrolment_.install(*server_);
     disk_lists_.install(*server_, *store_);
     guard_.install(*server_, [this] { return agent_->roster(); });
@@ -287,6 +289,7 @@ class Node {
   access::TokenBook book_;
   EtcdSupervisor supervisor_;
   TokenService tokens_;
+  PresentationBoard presentations_;
   GatedKv kv_;
   Enrolment enrolment_;
   CloneGuard guard_;

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/presentations.h"
 #include "access/sessions.h"
 #include "catalog/record.h"
 #include "cluster/call_all.h"
 #include "wire/audit.h"
+#include "wire/presentation_calls.h"
 
 namespace microtome::cluster {
 namespace {
@@ -51,14 +53,15 @@ std::vector<std::string> group_behind(const access::Grant& token, const std::str
   return {token.groups.front()};  // It has just lost the right.
 }
 
-// A link is only signed, and not recorded, so it needs no second node. It never outlasts the token that asks.
-Result<Json> make_link(const wire::Principal& who, const Json& fields, const std::string& key,
-                       const access::TokenBook& book) {
+// A link never outlasts the token that asks.
+Result<access::Grant> link_for(const wire::Principal& who, const Json& fields,
+                               const access::TokenBook& book) {
   const std::string name = fields.at("name");
   const std::uint64_t version = fields.at("version");
   const std::int64_t life_s = fields.at("life_s");
   MT_TRY(check_scan_name(name));
   MT_TRY(who.may_touch(name));
+  if (wire::is_presentation(who.token_id)) return fail(Code::denied, "a presentation's guests make no links");
   if (version == 0 || (who.linked_version != 0 && version != who.linked_version))
     return fail(Code::denied, "this token cannot link to version {}", version);
   if (life_s <= 0 || life_s > kMaxLinkLifeS)
@@ -66,19 +69,30 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
   const std::int64_t expires =
       std::min(book.unix_s() + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
   const access::Grant maker = book.find(who.token_id).value_or(access::Grant());
-  const access::Grant link{.id = who.token_id,
-                           .name = who.name,
-                           .role = std::string(name_of(wire::Role::read)),
-                           .prefix = name,
-                           .expires_unix_s = expires,
-                           .linked_version = version,
-                           .groups = group_behind(maker, name, book),
-                           .begun_by = maker.begun_by};
-  wire::audit_reading(who, fmt::format("made a link to {} version {} for {} s", dump(name), version, life_s));
-  return Json{{"name", name},
-              {"version", version},
-              {"expires_unix_s", expires},
-              {"token", access::sign_token(link, key)}};
+  return access::Grant{.id = who.token_id,
+                       .name = who.name,
+                       .role = std::string(name_of(wire::Role::read)),
+                       .prefix = name,
+                       .expires_unix_s = expires,
+                       .linked_version = version,
+                       .groups = group_behind(maker, name, book),
+                       .begun_by = maker.begun_by};
+}
+
+Json describe(const access::Grant& link, const std::string& key) {
+  return {{"name", link.prefix},
+          {"version", link.linked_version},
+          {"expires_unix_s", link.expires_unix_s},
+          {"token", access::sign_token(link, key)}};
+}
+
+// A link is only signed, and not recorded, so it needs no second node.
+Result<Json> make_link(const wire::Principal& who, const Json& fields, const std::string& key,
+                       const access::TokenBook& book) {
+  const access::Grant link = MT_TRY(link_for(who, fields, book));
+  wire::audit_reading(who, fmt::format("made a link to {} version {} for {} s", dump(link.prefix),
+                                       link.linked_version, dump(fields.at("life_s"))));
+  return describe(link, key);
 }
 
 // For a backup, which any reader may make. So the notices do not say whose the tokens were. Sessions are
@@ -134,6 +148,10 @@ void TokenService::install(wire::Router& router) {
              [this](const Principal& who, const Json& fields) { return begin_session(who, fields); });
   in_company(Role::metrics, "session.end",
              [this](const Principal& who, const Json&) { return end_session(who); });
+  in_company(Role::read, wire::kBeginPresentation,
+             [this](const Principal& who, const Json& fields) { return begin_presentation(who, fields); });
+  in_company(Role::read, wire::EndPresentation::kMethod,
+             [this](const Principal& who, const Json& fields) { return end_presentation(who, fields); });
   for_admins("token.create",
              [this](const Principal& who, const Json& fields) { return create(who, fields); });
   for_admins("token.revoke",
@@ -228,6 +246,39 @@ Result<Json> TokenService::end_session(const wire::Principal& who) {
   wire::audit_change(who, "signed out");
   MT_TRY(record({session}));
   return Json{{"ended", true}};
+}
+
+Result<Json> TokenService::begin_presentation(const wire::Principal& who, const Json& fields) {
+  if (format_level_() < kScopesLevel)
+    return fail(Code::invalid, "presenting needs every node to have run release 0.8.0");
+  const access::Grant link =
+      MT_TRY(access::new_presentation(MT_TRY(link_for(who, fields, book_)), book_.grants()));
+  access::Grant entry = link;
+  entry.linked_version = 0;  // No book holds that.
+  MT_TRY(issue(who, entry,
+               fmt::format("began the presentation {} of {} version {}", link.id, dump(link.prefix),
+                           link.linked_version)));
+  Json answer = describe(link, config_.token_key);
+  answer.update({{"id", link.id}, {"key", access::presenter_key(link.id, config_.token_key)}});
+  return answer;
+}
+
+// Every node is told at once, since the guests may be reading from any. The others hear as they compare
+// books.
+Result<Json> TokenService::end_presentation(const wire::Principal& who, const Json& fields) {
+  MT_TRY(access::check_presenter(who, wire::EndPresentation::from_fields(fields).key, config_.token_key));
+  // A restored book may lack the entry. Any `begun_by` lets books forget the new one once it has expired.
+  access::Grant entry = book_.find(who.token_id)
+                            .value_or(access::Grant{.id = who.token_id,
+                                                    .name = who.name,
+                                                    .role = "metrics",
+                                                    .expires_unix_s = who.expires_unix_s,
+                                                    .begun_by = who.token_id});
+  entry.revoked = true;
+  wire::audit_change(who, "ended the presentation");
+  MT_TRY(record({entry}));
+  sync(other_nodes(), {{"grants", std::vector{entry}}}, kCompareTimeout);
+  return Json::object();
 }
 
 // A restore also brings groups, of which the later value wins as ever.

@@ -7,9 +7,10 @@
 namespace microtome::cluster {
 
 // Serves "token.create", "token.revoke", "token.notify", "token.list", "group.set" and "group.list" to
-// admins, "token.link", "token.scope" and "token.revocations" to readers, "token.scrape", "session.begin" and
-// "session.end" to every role, and "token.sync" and "token.decide" to nodes. The catalog members' nodes
-// compare books with one another, and every other node with one of them. Every argument must outlive it.
+// admins, "token.link", "presentation.begin", "presentation.end", "token.scope" and "token.revocations" to
+// readers, "token.scrape", "session.begin" and "session.end" to every role, and "token.sync" and
+// "token.decide" to nodes. The catalog members' nodes compare books with one another, and every other node
+// with one of them. Every argument must outlive it.
 class TokenService {
  public:
   // `roster` includes this node, and lost ones, which may have returned. `agreed_ms` gives the time that most
@@ -42,6 +43,8 @@ class TokenService {
   Result<Json> create(const wire::Principal& who, const Json& fields);
   Result<Json> begin_session(const wire::Principal& who, const Json& fields);
   Result<Json> end_session(const wire::Principal& who);
+  Result<Json> begin_presentation(const wire::Principal& who, const Json& fields);
+  Result<Json> end_presentation(const wire::Principal& who, const Json& fields);
   Result<Json> issue(const wire::Principal& who, const access::Grant& grant, const std::string& deed);
   Result<> take_notices(const wire::Principal& who, const Json& fields);
   Result<Json> set_group(const wire::Principal& who, const Json& fields);

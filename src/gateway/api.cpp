@@ -4,6 +4,7 @@
 
 #include "gateway/asset_reply.h"
 #include "gateway/dicomweb/routes.h"
+#include "gateway/presentation_routes.h"
 #include "gateway/scan_routes.h"
 #include "gateway/sign_on.h"
 #include "gateway/slice_route.h"
@@ -33,11 +34,13 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/scans/{name}/export", export_scan, true},
     {"/v1/scans/{name}/levels", describe_levels},
     {"/v1/scans/{name}/link", link_to_scan},
+    {"/v1/scans/{name}/present", begin_presentation},
     {"/v1/scans/{name}/stats", measure_scan},
     {"/v1/scans/{name}/watch", watch_box},
     {"/v1/scans/{name}", describe_scan},
     {"/v1/scans", list_scans},
     {"/v1/token", accept_token},
+    {"/v1/presentation/end", end_presentation},
     {"/v1/sign-out", sign_out},
     {"/dicom-web/*", dicomweb::answer},
 });

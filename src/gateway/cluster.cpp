@@ -51,7 +51,14 @@ Cluster::Cluster(const std::string& ca_pem)
         for (auto& lanes : lanes_) {
           for (const Lane& lane : lanes) lane.engine->set_roster(roster, directory_->round_trip());
         }
+        const std::scoped_lock lock(mutex_);
+        roster_ = std::make_shared<const catalog::Roster>(roster);
       }) {}
+
+std::shared_ptr<const catalog::Roster> Cluster::roster() {
+  const std::scoped_lock lock(mutex_);
+  return roster_;
+}
 
 std::string Cluster::judge() {
   const std::scoped_lock lock(mutex_);

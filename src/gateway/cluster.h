@@ -46,6 +46,8 @@ class Cluster {
   static Result<std::unique_ptr<Cluster>> start(const ClientConfig& config);
 
   [[nodiscard]] const std::vector<std::string>& seeds() const { return seeds_; }
+  // The nodes, as last read. A new pointer may be a new list.
+  std::shared_ptr<const catalog::Roster> roster();
   std::deque<Lane>& lanes(Weight weight) { return lanes_.at(std::to_underlying(weight)); }
 
   // Calls block, so they run here. Those that need no quorum never wait behind those that do.
@@ -65,6 +67,7 @@ class Cluster {
   std::vector<std::string> seeds_;
   std::mutex mutex_;
   std::string judge_;
+  std::shared_ptr<const catalog::Roster> roster_ = std::make_shared<const catalog::Roster>();
   std::atomic<bool> reading_roster_ = false;
   Pool roster_reads_{1};
   std::unique_ptr<wire::Rpc> rpc_;

@@ -13,6 +13,8 @@
 
 namespace microtome::gateway {
 
+class Presentations;
+class SharedCuts;
 struct SignOn;
 
 struct Commons {
@@ -24,6 +26,8 @@ struct Commons {
   Origins origins;
   std::string neuroglancer;   // As in LinkSites.
   SignOn* sign_on = nullptr;  // Null without a provider.
+  Presentations* presentations = nullptr;
+  SharedCuts* shared_cuts = nullptr;
   Visitors visitors{cluster};
   Turns connections{16384, 1};  // Their tokens are not known yet, so together they get half.
   Idlers idlers{};

@@ -17,6 +17,8 @@
 #include "gateway/http.h"
 #include "gateway/meters.h"
 #include "gateway/origins.h"
+#include "gateway/presentations.h"
+#include "gateway/shared_cuts.h"
 #include "gateway/sign_on.h"
 #include "gateway/websocket.h"
 #include "ops/image_pool.h"
@@ -101,6 +103,10 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   images->limit_spare(spare_bytes);
   Commons commons{*cluster, Budget(options.memory_bytes - (2 * spare_bytes)), std::move(origins),
                   options.neuroglancer, sign_on.get()};
+  Presentations presentations;
+  SharedCuts shared_cuts(commons.budget);
+  commons.presentations = &presentations;
+  commons.shared_cuts = &shared_cuts;
   asio::signal_set stops(io, SIGINT, SIGTERM);
   stops.async_wait([&](boost::system::error_code /*error*/, int /*signal*/) { acceptor.close(); });
   const std::string host = options.listen.substr(0, options.listen.rfind(':'));
@@ -109,7 +115,10 @@ Result<> serve(const GatewayOptions& options, const std::function<void(const std
   std::deque<asio::io_context> loops;
   start_network_threads(loops);
   std::thread([&commons] {
-    for (;; std::this_thread::sleep_for(tidy_heap())) commons.visitors.trim();
+    for (;; std::this_thread::sleep_for(tidy_heap())) {
+      commons.visitors.trim();
+      commons.shared_cuts->trim(Clock::now());
+    }
   }).detach();
   asio::co_spawn(io, accept_until_closed(&acceptor, &loops, tls ? &*tls : nullptr, &commons),
                  [](const std::exception_ptr& error) {

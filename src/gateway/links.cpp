@@ -6,6 +6,7 @@
 #include <jwt/base64.hpp>
 
 #include "gateway/neuroglancer.h"
+#include "wire/presentation_calls.h"
 
 namespace microtome::gateway {
 
@@ -52,6 +53,11 @@ Json describe_link(Json link, const ScanInfo& scan, const LinkSites& sites) {
 std::string account_of(const std::string& token) {
   const auto claims = claims_of(token);
   return claims && claims->contains("jti") ? dump(claims->at("jti")) : token;
+}
+
+bool is_guest(const std::string& token) {
+  const auto claims = claims_of(token);
+  return claims && claims->is_object() && wire::is_presentation(claims->value("jti", ""));
 }
 
 std::optional<std::string> prefix_of(const std::string& token) {

@@ -27,6 +27,8 @@ Json describe_link(Json link, const ScanInfo& scan, const LinkSites& sites);
 // links gains no larger share. Anyone can write such claims, so use it only once a node has accepted the
 // token.
 std::string account_of(const std::string& token);
+// Whether an accepted token is a presentation's link.
+bool is_guest(const std::string& token);
 // An accepted token may read every scan whose name starts with this. A link has none.
 std::optional<std::string> prefix_of(const std::string& token);
 

@@ -32,6 +32,7 @@ struct Wanted {
   std::uint64_t serial = 0;                 // Its place among the socket's requests.
   std::optional<std::size_t> part_bytes{};  // Of tiles, in place of the socket's.
   std::optional<Vec3> focus{};              // The tiles that are nearest to this voxel are sent first.
+  std::string likeness{};                   // Of a presentation's guest, as likeness_of gives it.
 
   Time arrived_at{};
   Time asked_at{};  // By the user, who may have waited before the reader sent it.

@@ -58,7 +58,8 @@ Errand errand_for(const SliceOrder& order, const std::shared_ptr<Budget::Lease>&
                             .admit = admit,
                             .view = order.pane,
                             .replaced = order.replaced,
-                            .background = order.bulk},
+                            .background = order.bulk,
+                            .audience = order.audience},
                 .opened = order.opened,
                 .box = order.box};
   if (order.tile_part_bytes) {

@@ -12,8 +12,12 @@
 
 #include "gateway/api.h"
 #include "gateway/focus.h"
+#include "gateway/guest_slices.h"
+#include "gateway/links.h"
 #include "gateway/outbox.h"
+#include "gateway/presentations.h"
 #include "gateway/repeats.h"
+#include "gateway/shared_cuts.h"
 #include "geometry/cut_code.h"
 
 namespace microtome::gateway {
@@ -138,6 +142,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     if (!seat_) co_return hang_up({Code::overloaded, "the gateway has too many viewers"});
     guest_.place.reset();  // The seat counts it from now on.
     readers_ = std::make_shared<Readers>(user, false);
+    if (is_guest(*token)) guest_slices_.emplace();
     Json ready({{"type", "ready"}});
     if (hello.text("tiles")) ready["tiles"] = geometry::kTileFormat;
     send(ready);
@@ -200,9 +205,18 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       type == "cancel" ? cancel(*id) : hurry(*id);
     } else if (type == "ping") {
       if (!writing_) send({{"type", "pong"}});  // Any message is an answer.
+    } else if (type == "follow" || type == "present") {
+      if (!guest_slices_)
+        return fail(Code::invalid, "to follow or present, say hello with a presentation's token");
+      if (!member_)
+        member_.emplace(*commons_.presentations, readers_->user(), executor_,
+                        Presentations::Events{from_afar(&Session::write), denier()});
+      return member_->obey(message);
     } else if (type != "slice") {
-      return fail(Code::invalid, "a message's type must be slice, credit, cancel, hurry or ping");
+      return fail(Code::invalid,
+                  "a message's type must be slice, credit, cancel, hurry, ping, follow or present");
     } else if (auto wanted = Wanted::parse(message, Clock::now())) {
+      if (guest_slices_) wanted->likeness = likeness_of(message);
       if (!wanted->queued) {
         wanted->serial = ++newest_.at(wanted->pane);
         cutting_.at(wanted->pane).replaced.request_stop();
@@ -218,7 +232,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
                  {{"id", message.value("id", Json(0))}, {"pane", message.value("pane", Json(0))}});
     }
     return {};
-  }
+  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): as in `advance`.
 
   void cancel(std::uint64_t id) {
     std::optional<Wanted> removed = scrubber_.cancel(id);
@@ -320,7 +334,10 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     if (!wanted->queued) order.replaced = cutting_.at(wanted->pane).replaced.get_token();
     if (wanted->tiles)
       order.tile_part_bytes = wanted->part_bytes.value_or(part_bytes_.value_or(kTilePartBytes));
-    Parcel parcel = MT_CO_TRY(co_await cut_slice(commons_, readers_, guest_.id, std::move(order)));
+    auto cutting = guest_slices_
+                       ? guest_slices_->cut(commons_, readers_, guest_.id, std::move(order), wanted->likeness)
+                       : cut_slice(commons_, readers_, guest_.id, std::move(order));
+    Parcel parcel = MT_CO_TRY(co_await std::move(cutting));
     repeats_.keep(*wanted, parcel);
     if (wanted->focus && parcel.weight == Weight::light) {
       const auto sort = [&]() -> Result<std::shared_ptr<ops::Tiles>> {
@@ -380,6 +397,9 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
 
   // The payload goes from the lane's own buffer to the socket.
   void write() {
+    if (member_ && !writing_ && outbox_.texts() == 0) {
+      if (auto news = member_->take_news()) outbox_.add_text(*std::move(news));
+    }
     if (writing_ || said_goodbye_ || !(writing_ = outbox_.next())) return;
     if constexpr (std::is_same_v<Stream, TlsStream>)
       socket_.next_layer().expect(writing_->head.size() + writing_->payload.size());
@@ -410,6 +430,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
 
   void stop_work() {
     closing_ = true;
+    member_.reset();
     outbox_.cancel_all();
     for (Cutting& each : cutting_) each.stop.request_stop();
   }
@@ -454,6 +475,8 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   std::bitset<kMaxPanes> dropped_;  // The panes whose last cut was dropped as too late.
   Outbox outbox_;
   Repeats repeats_;
+  std::optional<GuestSlices> guest_slices_;      // If the token is a presentation's.
+  std::optional<Presentations::Member> member_;  // Once it has said that it follows or presents.
   std::optional<Outbox::Message> writing_;
   beast::flat_buffer incoming_;
   std::optional<std::size_t> part_bytes_;

@@ -11,7 +11,8 @@ namespace microtome::wire {
 namespace {
 
 constexpr auto kLinkMethods = std::to_array<std::string_view>(
-    {"cluster.hello", "cluster.roster", "scan.open", "scan.hints", "token.link", "version.lacks"});
+    {"cluster.hello", "cluster.roster", "scan.open", "scan.hints", "token.link", "version.lacks",
+     "presentation.show", "presentation.watch", "presentation.end"});
 
 // What `ingest` and `import` call. Their handlers keep the role to its own scans, by
 // control/names/ownership.h.

@@ -20,6 +20,7 @@ CALLS = {
     "metrics": "session.begin session.end token.scrape",
     "read": """audit.fetch audit.keepers audit.parts
         cluster.hello cluster.identity cluster.pseudonym_key_hash cluster.roster draft.list
+        presentation.end presentation.show presentation.watch
         scan.former_imports scan.list tiles.count token.revocations token.scope""",
     "ingest": "scan.former_name",
     "admin": """audit.restore audit.search
@@ -45,6 +46,7 @@ WRITER = {"writer": NAME | {"nonce": 1, "session": 1}, "crc32": 1}
 CHANGES = dict.fromkeys(("affine", "space", "spacing_mm", "labels")) | {"tags": {"import_x": "1"}}
 # The calls that name a scan: the least role, and a request about the scan `a` that leaves it as it is.
 OF_A_SCAN = {
+    "presentation.begin": ("read", NAME | {"version": 1, "life_s": 3600}),
     "scan.hints": ("read", {"names": ["a"]}),
     "scan.open": ("read", NAME),
     "scan.state": ("read", NAME),
@@ -83,6 +85,7 @@ OF_ADD = OF_OWN_SCANS | set(
     token.scope token.scrape""".split()
 )
 OF_LINKS = {"cluster.hello", "cluster.roster", "scan.hints", "scan.open", "token.link", "version.lacks"}
+OF_LINKS |= {"presentation.end", "presentation.show", "presentation.watch"}
 
 DICOM_PATHS = ["series", "instances", "{study}/series", "{study}/instances", "{series}/instances"]
 DICOM_PATHS += [level + end for level in ("{study}", "{series}", "{image}") for end in ("", "/metadata")]
@@ -95,11 +98,13 @@ ROUTES = {
     "/v1/token": ("any role on scans", ""),
     "/v1/sign-on": ("anyone", ""),
     "/v1/sign-out": ("any role on scans", ""),
+    "/v1/presentation/end": ("any role on scans", ""),
     "/v1/scans": ("any role on scans", ""),
     "/v1/scans/{name}": ("reader", ""),
     "/v1/scans/{name}/export": ("reader", "format=nii"),
     "/v1/scans/{name}/levels": ("reader", ""),
     "/v1/scans/{name}/link": ("reader", ""),
+    "/v1/scans/{name}/present": ("lister", ""),
     "/v1/scans/{name}/slice": ("reader", "normal=0,0,1"),
     "/v1/scans/{name}/stats": ("reader", ""),
     "/v1/scans/{name}/voxels": ("reader", "version=1&size=1,1,1"),
@@ -266,7 +271,8 @@ def test_a_route_needs_the_role_on_its_scan(cluster, tokens, credential):
         "reader": bool(here - {"metrics", "add"}) or credential == "link",
     }
     expected = {path: allowed[who] for path, (who, _) in ROUTES.items()}
-    expected["/v1/token"] |= credential == "link"
+    for path in "/v1/token", "/v1/presentation/end":
+        expected[path] |= credential == "link"
     gateway = Gateway.of(cluster)
     # A session would end at /v1/sign-out, so that route gets another.
     spare = {"/v1/sign-out": new_session(cluster, tokens)} if credential == "session" else {}

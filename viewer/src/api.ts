@@ -176,6 +176,31 @@ export function linkToScan(token: string, { name, version }: Scan, seconds: stri
   return ask(token, `${pathOf(name)}/link`, new URLSearchParams(parameters));
 }
 
+/** Guests get the token. The key lets the presenter steer it and end it. */
+export interface Presentation {
+  name: string;
+  version: number;
+  token: string;
+  key: string;
+  expires_unix_s: number;
+}
+
+export function beginPresentation(
+  token: string,
+  { name, version }: Scan,
+  seconds: string,
+): Promise<Presentation> {
+  return ask(
+    token,
+    `${pathOf(name)}/present`,
+    new URLSearchParams({ version: String(version), expires_s: seconds }),
+  );
+}
+
+export function endPresentation({ token, key }: Presentation): Promise<object> {
+  return ask(token, "v1/presentation/end", new URLSearchParams({ key }));
+}
+
 /** Conditions on attributes, or text that the name must contain or start with. */
 export interface Filter {
   where?: string[];

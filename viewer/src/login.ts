@@ -8,6 +8,7 @@
 // A new tab is lent a token by the tab whose link opened it. Any other tab may lend one only if no second
 // token has been used since the last sign-out, so that there is no doubt whose the new tab is.
 
+import { claimsOf, presentedScan } from "./claims";
 import { find, setText } from "./dom";
 import { isOffered, leaveForProvider, returnFromProvider, signOut } from "./sign_on";
 import { sentence } from "./text";
@@ -48,12 +49,6 @@ function isCurrent(signIn: string | null): boolean {
   return signIn !== null && signIn === localStorage.getItem(SIGN_IN_KEY);
 }
 
-/** Takes a token that the cluster has accepted, which is a well-formed JWT. */
-function claimsOf(token: string): { exp?: number; begun_by?: string } {
-  const claims = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-  return JSON.parse(claims) as object;
-}
-
 export class Login {
   /** Empty while nobody is signed in. */
   token = "";
@@ -80,7 +75,7 @@ export class Login {
       this.hear(data);
     };
     find("sign-out", HTMLButtonElement).onclick = () => {
-      if (ADMITTED_KEY in sessionStorage && claimsOf(this.token).begun_by)
+      if (ADMITTED_KEY in sessionStorage && claimsOf(this.token).begun_by && !presentedScan(this.token))
         signOut(this.token).catch(this.failed.bind(this));
       for (const key of [SIGN_IN_KEY, USED_KEY]) localStorage.removeItem(key);
       this.end("");
@@ -88,6 +83,16 @@ export class Login {
     addEventListener("storage", this.check.bind(this));
     document.addEventListener("visibilitychange", this.check.bind(this));
     setInterval(this.check.bind(this), CHECK_MS);
+  }
+
+  /** The token with which to list scans. A presentation's guest has none. */
+  get lister(): Pick<Login, "token"> {
+    const token = (): string => (presentedScan(this.token) ? "" : this.token);
+    return {
+      get token() {
+        return token();
+      },
+    };
   }
 
   /** Names one token's time in this tab. It changes whenever access ends or passes to another token. */
@@ -184,11 +189,12 @@ export class Login {
   }
 
   private end(reason: string): void {
-    const mistyped = reason !== "" && !(ADMITTED_KEY in sessionStorage);
+    const guest = presentedScan(this.token) !== null && reason !== "";
+    const mistyped = !guest && reason !== "" && !(ADMITTED_KEY in sessionStorage);
     this.token = "";
     this.endVisit();
     this.events.ended(mistyped);
-    this.prompt(reason);
+    this.prompt(guest ? `This presentation is over. ${reason}` : reason);
   }
 
   private endVisit(): void {

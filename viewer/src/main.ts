@@ -1,13 +1,16 @@
 // Joins the parts of the page, and keeps the address bar in step with the view.
 
+import { presentedScan } from "./claims";
 import { Comparison } from "./comparison";
 import { Controls } from "./controls";
 import { find, setText } from "./dom";
 import { Elsewhere } from "./elsewhere";
+import { Following } from "./following";
 import { FrameTools } from "./frame_tools";
 import { FusionTools, fuse } from "./fusion_tools";
 import { ScanList } from "./list";
 import { Login } from "./login";
+import { Presenting } from "./presenting";
 import { Rows } from "./rows";
 import { Scans } from "./scans";
 import { drawStatus } from "./status";
@@ -43,6 +46,8 @@ const comparison: Comparison = new Comparison(
       frameTools.refresh();
       fusionTools.refresh();
       comparison.refresh();
+      presenting.refresh();
+      following.refresh();
       drawStatus(comparison.pointed.report());
       const problems = comparison.viewers.map(({ labels }) => labels.problem);
       setText("labels-problem", problems.join(" ").trim());
@@ -53,9 +58,18 @@ const comparison: Comparison = new Comparison(
 const login: Login = new Login({
   began: (token) => {
     forget(true);
+    const presented = presentedScan(token);
+    if (presented) {
+      comparison.show(presented);
+      following.start(token);
+    }
+    presenting.resume();
     comparison.signIn(token);
   },
-  ended: forget, // A reader who mistypes a token still gets to where the link led.
+  ended: (mistyped) => {
+    presenting.resume();
+    forget(mistyped); // A reader who mistypes a token still gets to where the link led.
+  },
 });
 const openBeside = comparison.openBeside.bind(comparison);
 const rows = new Rows(login, {
@@ -63,12 +77,16 @@ const rows = new Rows(login, {
   overlay: (scan) => comparison.focused.toggleLabels(scan),
   beside: openBeside,
 });
-const list = new ScanList(login, scans, rows);
-const studies = new Studies(login, scans, rows, openBeside, (fusion) => fuse(fusion, comparison.first, rows));
+const list = new ScanList(login.lister, scans, rows);
+const studies = new Studies(login.lister, scans, rows, openBeside, (fusion) =>
+  fuse(fusion, comparison.first, rows),
+);
 const controls = new Controls(comparison, saveLink);
 const frameTools = new FrameTools(comparison);
 const fusionTools = new FusionTools(comparison);
 const elsewhere = new Elsewhere(login, () => comparison.focused.open?.space.scan);
+const presenting = new Presenting(login, comparison);
+const following = new Following(comparison.first);
 
 function describeFocused(): void {
   list.describe(comparison.focused.open?.space.scan);
@@ -78,6 +96,8 @@ function describeFocused(): void {
 function forget(keepLink: boolean): void {
   const link = new URLSearchParams(keepLink ? comparison.fragment() : "");
   elsewhere.clear();
+  presenting.pause();
+  following.stop();
   list.clear();
   studies.show(null);
   list.select(link.get("scan"));
