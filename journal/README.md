@@ -78,6 +78,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Busy or far is not dead](busy-is-not-dead.md)
 - [Draining a backlog](backlogs.md)
 - [Staying useful past capacity](admission.md)
+- [Moving work past capacity](moving-work-past-capacity.md)
 - [Telling a slow link from a dead node](telling-slow-from-dead.md)
 - [Signs of life on a link with a long queue](signs-of-life.md)
 - [A rush of new clients](a-rush-of-clients.md)

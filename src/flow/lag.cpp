@@ -28,10 +28,13 @@ std::uint8_t lag_percent(Duration delay, Duration bar) {
   return static_cast<std::uint8_t>(std::clamp<std::int64_t>(100 * (delay - bar) / bar, 0, kMostPercent));
 }
 
-// It has no floor, so that of two slow holders the less slow one gets the work.
-float weight_for(float mean_lag_percent) {
-  if (mean_lag_percent <= kHarmlessPercent) return 1;
-  return std::exp((kHarmlessPercent - std::min<float>(mean_lag_percent, kMostPercent)) / kPercentPerFold);
+// It has no floor, so that of two slow holders the less slow one gets the work. Where all nodes have queues,
+// each lags now and then, and their means differ by chance. Neither holder is then better off, and a move
+// only costs reads. So the scale grows with the usual lag.
+float weight_for(float mean_lag_percent, float usual_percent) {
+  const float excess =
+      std::min<float>(mean_lag_percent, kMostPercent) - kHarmlessPercent - (2 * usual_percent);
+  return excess <= 0 ? 1 : std::exp(-excess / (kPercentPerFold + usual_percent));
 }
 
 float lag_left_after(Duration time) { return static_cast<float>(std::exp(-to_ms(time) / to_ms(kMemory))); }

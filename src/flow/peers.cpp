@@ -1,7 +1,11 @@
 #include "flow/peers.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
+#include <functional>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -25,7 +29,9 @@ constexpr double kLoadMargin = 0.2;      // Or it may be this much busier than t
 constexpr double kDeepestLoadCut = 0.25;
 constexpr Duration kLoadInterval = 60ms;  // A node's report of its load follows a cut in about this time.
 constexpr Duration kDoubleLoad = 40ms;    // A busy node that keeps an ask this long has twice its load to do.
-constexpr int kSmoothing = 32;            // In asks.
+constexpr double kNearlyAll = 0.9;        // This and the next are parts of the nodes.
+constexpr double kMostThatQueue = 0.85;
+constexpr int kSmoothing = 32;  // In asks.
 
 constexpr Duration kQueueMemory = 3s;
 constexpr Duration kLeastBusyProof = 700ms;
@@ -37,6 +43,26 @@ std::uint32_t stamp_of(Time time) { return static_cast<std::uint32_t>(time.time_
 // One outlier must not raise the mean that it is judged by.
 void smooth(Duration& mean, Duration sample) {
   mean += (std::min(sample, (4 * mean) + kHarmlessLag) - mean) / kSmoothing;
+}
+
+using Figures = absl::InlinedVector<double, 256>;
+
+// Of the nodes that have been heard since then, except for one. What the others said has faded more.
+template <class Measure>
+Figures figures(const std::deque<Peer>& peers, Time since, const Peer* except, Measure measure) {
+  Figures values;
+  for (const Peer& peer : peers) {
+    if (&peer != except && peer.heard_at >= since) values.push_back(std::invoke(measure, peer));
+  }
+  return values;
+}
+
+double quantile(Figures values, double part) {
+  if (values.empty()) return 0;
+  auto* const chosen =
+      values.begin() + static_cast<std::size_t>(part * static_cast<double>(values.size() - 1));
+  std::ranges::nth_element(values, chosen);
+  return *chosen;
 }
 
 }  // namespace
@@ -100,7 +126,7 @@ void Peers::on_queued(Peer& peer, Time now) {
 }
 
 void Peers::on_heard(Peer& peer, Time now) {
-  peer.heard_at = now;
+  peer.heard_at = heard_at_ = now;
   if (const auto probed_at = std::exchange(peer.probed_at, {})) peer.probe_took = now - *probed_at;
   peer.avoided = peer.refused = peer.choked = peer.mid_handshake = false;
   peer.mid_frame = true;
@@ -131,16 +157,21 @@ void Peers::on_lost(Peer& peer, const Error& reason, Time now) {
 
 bool Peers::worth_moving(Duration waited, double wait_ms) { return to_ms(waited) >= kLagMargin * wait_ms; }
 
-// The mean of the nodes that have been heard about as lately.
+// A move costs reads. Where disks are short, long queues come and go at a few nodes while most have none, so
+// their mean would hide that.
 double Peers::others_wait_ms(const Peer& peer) const {
-  double total = 0;
-  double count = 0;
-  for (const Peer& other : peers_) {
-    if (&other == &peer || other.heard_at < peer.heard_at - kRecovery) continue;
-    total += other.wait_ms();
-    ++count;
-  }
-  return total / std::max(count, 1.0);
+  const Figures waits = figures(peers_, peer.heard_at - kRecovery, &peer, &Peer::wait_ms);
+  const double mean =
+      std::reduce(waits.begin(), waits.end()) / static_cast<double>(std::max(waits.size(), 1UZ));
+  return std::max(
+      mean, quantile(figures(peers_, peer.heard_at - kRecovery, &peer, &Peer::disk_wait_ms), kNearlyAll));
+}
+
+// The busier the nodes are, the more of the sound ones have a queue.
+float Peers::usual_lag_percent() const {
+  const double part = std::clamp(mean_load(), 0.5, kMostThatQueue);
+  return static_cast<float>(
+      quantile(figures(peers_, heard_at_ - kWatchInterval, nullptr, &Peer::mean_lag_percent), part));
 }
 
 void Peers::on_answers(Peer& peer, float load, Duration read, Duration queued) {
@@ -157,8 +188,7 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
   const double bearable_lag = (kLagMargin * to_ms(usual_wait_)) + to_ms(kHarmlessLag);
   // Nodes that have not been asked count as idle, so that a crowd's client tries them. That lowers a new
   // client's mean, hence the floor.
-  const double bearable_load =
-      std::max(total_load_ / static_cast<double>(peers_.size()), kLoadMargin) + kLoadMargin;
+  const double bearable_load = std::max(mean_load(), kLoadMargin) + kLoadMargin;
   const auto cut = [&](float from, double to, double deepest) {
     if (!worth_moving(waited, others_wait_ms(peer))) return;
     peer.weight = std::max(kLeastWeight, static_cast<float>(from * std::max(to, deepest)));
@@ -242,7 +272,9 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
   const auto disk_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kDiskRecovery)));
   const float lag_left = lag_left_after(passed);
+  const float usual_lag = usual_lag_percent() * lag_left;
   for (Peer& peer : peers_) {
+    peer.usual_lag_percent = usual_lag;
     peer.set_mean_lag(peer.mean_lag_percent * lag_left);
     peer.disk_wait_ms /= recovery;
     peer.queue_ms /= recovery;

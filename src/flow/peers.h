@@ -49,6 +49,7 @@ struct Peer {
   // Below 1, it gets only that part of the units that prefer it. The slack above 1 absorbs a lone delay.
   float weight = kFullWeight;
   float mean_lag_percent = 0;              // As the node last told it. It fades.
+  float usual_lag_percent = 0;             // That of sound nodes, by which it is judged.
   float shared_weight = 1;                 // Like `weight`, but from that, and so the same for all clients.
   std::optional<std::uint8_t> untold_lag;  // In percent. The next ask tells it.
   Duration cut_at{};                       // On the listening clock: when it last lost weight.
@@ -92,7 +93,9 @@ struct Peer {
     return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1});
   }
   void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
-  void set_mean_lag(float percent) { shared_weight = weight_for(mean_lag_percent = percent); }
+  void set_mean_lag(float percent) {
+    shared_weight = weight_for(mean_lag_percent = percent, usual_lag_percent);
+  }
 };
 
 class Peers {
@@ -167,6 +170,10 @@ class Peers {
 
  private:
   Peer& add(NodeId id);
+  [[nodiscard]] double mean_load() const {
+    return total_load_ / static_cast<double>(std::max(peers_.size(), 1UZ));
+  }
+  [[nodiscard]] float usual_lag_percent() const;
   [[nodiscard]] double others_wait_ms(const Peer& peer) const;
   [[nodiscard]] bool may_yet_greet(const Peer& peer, const Deadline& deadline, Time now) const;
   // The time from which the request has waited for the node to show that it runs.
@@ -186,6 +193,7 @@ class Peers {
   std::size_t out_of_reach_ = 0;
   std::uint64_t changes_ = 0;
   Time awake_since_;
+  Time heard_at_;  // Any node.
   Time gap_ended_at_;
   Time held_up_at_;   // The same, but not counting idleness.
   Duration clock_{};  // The listening clock.

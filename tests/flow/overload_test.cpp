@@ -91,6 +91,35 @@ TEST(Overload, ThreeTimesThatIsTooWhileANodeDies) {
   expect_useful(surge(site, 3 * kFitting, 2s, [&] { site.kill(7); }));
 }
 
+// The part of the extents that are asked of second holders, once so many viewers have settled in.
+double moved_part(Site& site, std::size_t viewers) {
+  site.shares_lag = true;
+  site.set_viewers(viewers);
+  site.run_for(3s);
+  site.asked_extents = site.moved_extents = 0;
+  site.run_for(1s);
+  return static_cast<double>(site.moved_extents) / static_cast<double>(site.asked_extents);
+}
+
+TEST(Overload, LittleWorkMovesWhenAllThreadsAreFull) {
+  Site site(16, kThreads);
+  EXPECT_LT(moved_part(site, 2 * kFitting), 0.08);
+}
+
+TEST(Overload, LittleWorkMovesWhenAllDisksAreFull) {
+  Site site(17, {.disk = 4ms, .cache_extents = 250});
+  EXPECT_LT(moved_part(site, 110), 0.08);
+}
+
+TEST(Overload, WorkStillLeavesATenthOfTheNodesThatAreSlow) {
+  Site site(18, kThreads);
+  for (NodeId id = 3; id < kNodes; id += 10) site.slow_down(id, 3);
+  EXPECT_GT(moved_part(site, 40), 0.06);
+  const auto span = site.run_for(1s);
+  site.run_for(kTimely);
+  EXPECT_LE(site.score(span).p99_ms, 200);
+}
+
 TEST(Overload, TheNodesLinksAreSharedOut) {
   Site site(5, kNodeLinks);
   expect_useful(surge(site, 3 * kFitting, 3s));

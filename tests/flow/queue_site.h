@@ -63,8 +63,11 @@ class Site {
   }
 
   bool supersedes = true;
+  bool shares_lag = false;  // Otherwise the nodes are as those of 0.7.2.
   std::size_t told_drops = 0;
   std::size_t boxes_read = 0;
+  std::size_t asked_extents = 0;
+  std::size_t moved_extents = 0;  // Those of them that were asked of their second holders.
 
   // So many ask from now on. Those who join do so within a second.
   void set_viewers(std::size_t count) {
@@ -87,6 +90,8 @@ class Site {
       nodes_[id].by_use.clear();
     }
   }
+  // Its thread takes so many times as long.
+  void slow_down(NodeId id, double factor) { nodes_[id].slowness = factor; }
   void kill(NodeId id) {
     nodes_[id].dead = true;
     for (Viewer& viewer : viewers_) viewer.gather.on_lost(id, {Code::unavailable, "closed"}, now_);
@@ -173,10 +178,20 @@ class Site {
     Time link_free_at;
     Time lobby_free_at;
     double load = 0;
+    double slowness = 1;
+    MeanLag mean_lag;
     std::deque<AskPtr> reading;  // They take turns at the disk.
     std::list<ExtentId> by_use;
     boost::unordered_flat_map<ExtentId, std::list<ExtentId>::iterator> cached;
   };
+
+  static Route route_of(ExtentId extent) {
+    const ExtentId unit = extent / kLayers / kUnitExtents;
+    const std::uint64_t hash = mix64(unit);
+    // Loads differ by about a tenth from node to node, as they do at full size.
+    const auto first = static_cast<NodeId>((hash % 8 == 0 ? hash >> 8 : unit) % kNodes);
+    return {{first, static_cast<NodeId>((first + 1 + (hash >> 32) % (kNodes - 1)) % kNodes)}, unit};
+  }
 
   class Slice : public Job {
    public:
@@ -194,14 +209,7 @@ class Site {
     std::vector<ExtentId> split() override { return extents_; }
     [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> extents) const override {
       std::vector<Route> routes;
-      for (const ExtentId extent : extents) {
-        const ExtentId unit = extent / kLayers / kUnitExtents;
-        const std::uint64_t hash = mix64(unit);
-        // Loads differ by about a tenth from node to node, as they do at full size.
-        const auto first = static_cast<NodeId>((hash % 8 == 0 ? hash >> 8 : unit) % kNodes);
-        routes.push_back(
-            {{first, static_cast<NodeId>((first + 1 + (hash >> 32) % (kNodes - 1)) % kNodes)}, unit});
-      }
+      std::ranges::transform(extents, std::back_inserter(routes), route_of);
       return routes;
     }
     [[nodiscard]] std::span<const NodeId> nodes() const override { return site_.ids_; }
@@ -304,7 +312,12 @@ class Site {
 
   void look_up(const AskPtr& ask) {
     Node& node = nodes_[ask->node];
-    told_drops += ask->frame.remarks.dropped;
+    const wire::Remarks& remarks = ask->frame.remarks;
+    told_drops += remarks.dropped;
+    if (remarks.lag_percent && shares_lag) node.mean_lag.add(*remarks.lag_percent, now_);
+    asked_extents += ask->frame.extents.size();
+    for (const ExtentId extent : ask->frame.extents)
+      moved_extents += route_of(extent).holders[0] != ask->node ? 1 : 0;
     if (hardware_.cache_extents == 0) return cut(ask);
     for (const ExtentId extent : ask->frame.extents) {
       const auto [entry, missed] = node.cached.try_emplace(extent);
@@ -335,7 +348,8 @@ class Site {
     const std::vector ready(left.begin() + static_cast<std::ptrdiff_t>(ask->unread), left.end());
     left.resize(ask->unread);
     ask->answered_at = now_;
-    const Duration work = hardware_.thread * std::ssize(ready);
+    const auto work =
+        std::chrono::duration_cast<Duration>(hardware_.thread * std::ssize(ready) * node.slowness);
     const Duration idle = std::max(now_ - node.thread_free_at, Duration{});
     node.load = 1 - ((1 - (node.load * std::exp(-to_ms(idle) / 100))) * std::exp(-to_ms(work) / 100));
     const Time cut_at = occupy(node.thread_free_at, work);
@@ -345,7 +359,8 @@ class Site {
                              .busy_percent = static_cast<std::uint16_t>(100 * node.load),
                              .held_us = micros(cut_at - ask->came_at),
                              .read_us = micros(now_ - ask->came_at),
-                             .queued_us = micros(cut_at - work - now_)};
+                             .queued_us = micros(cut_at - work - now_),
+                             .mean_lag_percent = node.mean_lag.percent(now_)};
     events_.emplace(cut_at, [this, ask, head, ready] {
       Bytes body;
       body.put(head);
