@@ -11,4 +11,4 @@ So could the links of a revoked gateway's sessions, and those of a group that ha
 
 **Cost.** Whoever has a link can read the name of that group in it.
 
-**Left.** A link can make further links. If it does so while the book lacks its maker, they name neither the gateway nor the group. They end when it would have expired.
+**A link from a link.** One that was made while the book lacked its maker named neither the gateway nor the group, and so outlived their revocation. A link now makes no other until the node has seen its maker.

@@ -68,7 +68,12 @@ Result<access::Grant> link_for(const wire::Principal& who, const Json& fields,
     return fail(Code::invalid, "a link lasts from a second to 30 days");
   const std::int64_t expires =
       std::min(book.unix_s() + life_s, who.expires_unix_s == 0 ? INT64_MAX : who.expires_unix_s);
-  const access::Grant maker = book.find(who.token_id).value_or(access::Grant());
+  const auto known = book.find(who.token_id);
+  // As after a restore. The new link could not name the group and the gateway whose end must end it too.
+  if (!known && who.linked_version != 0)
+    return fail(Code::denied,
+                "this link can make no other, since this node has not seen the token that made it");
+  const access::Grant maker = known.value_or(access::Grant());
   return access::Grant{.id = who.token_id,
                        .name = who.name,
                        .role = std::string(name_of(wire::Role::read)),

@@ -4,6 +4,7 @@ import json
 import time
 
 import protocol
+import pytest
 from conftest import wait_until
 
 
@@ -55,6 +56,10 @@ def test_ended_sessions_and_their_links_stay_ended(start_cluster, tmp_path):
     cluster.up()
     cluster("backup", folder)
     cluster("restore", folder)
-    for kind in links, tokens:  # The links come first, while the cluster has not seen their makers.
-        wait_until(lambda: working(kind) == ["stays"], what="the end of all others")  # noqa: B023
+    # The links come first, while the cluster has not seen their makers.
+    wait_until(lambda: working(links) == ["stays"], what="the end of all other links")
+    # A link made from one now could not name the gateway, and so would outlive its revocation.
+    with pytest.raises(AssertionError, match="has not seen the token"):
+        call(links["stays"], "token.link", name="a", version=1, life_s=3600)
+    wait_until(lambda: working(tokens) == ["stays"], what="the end of all other sessions")
     assert len(json.loads((folder / "cluster.json").read_text())["session_ends"]) == 2
