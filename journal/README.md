@@ -228,6 +228,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
 
 - [A repair and a crowd on sixty machines](runs/a-repair-on-sixty-machines.md)
+- [The whole archive, at its true counts](runs/the-whole-archive.md)
 - [Cubes and whole copies on sixty machines](runs/cubes-on-sixty-machines.md)
 - [Cubes on one machine, without AVX-512](runs/cubes-on-one-machine.md)
 - [The full size, with shared lags](runs/the-full-size-with-shared-lags.md)

@@ -37,6 +37,8 @@ The repair was not run to its end, and the growth was not run. Three things were
 | 128, and sparing those takers | 1.3 | 3.1 | 4.6 |
 | 256 moves | 1.3 | 4.1 | 5.2 |
 
+On another seed, 48 moves took 2.2, 4.3 and 5.7 minutes, and 128 took 1.3, 3.1 and 5.2. With racks that joined in no order, 128 took 1.4, 4.2 and 5.6.
+
 We expected most from sparing the slow takers. But a slow machine is also the only source of a thirteenth of its cell's lost cubes, and no choice of heirs helps that. So the rule was not kept, and its trial is in the history.
 In each run, 20 to 43 of the switches left spare copies, probably because takers were passed over for a slow source's fault.
 

@@ -50,12 +50,13 @@ def call(cluster, node, method, fields, token=None):
 
 
 def call_on(link, stream, method, fields):
+    peer = link.getpeername()  # A refusal can end the connection.
     link.sendall(frame(CALL, bytes(4) + counted(method) + counted(json.dumps(fields))))
     while True:
         kind, body = read_frame(stream)
         if kind == REPLY:
             return json.loads(body[12:])
-        assert kind == PONG, (method, link.getpeername(), body)
+        assert kind == PONG, (method, peer, body)
 
 
 def give_earlier_name(cluster, name, new_name):
