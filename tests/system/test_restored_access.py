@@ -24,6 +24,11 @@ def test_ended_sessions_and_their_links_stay_ended(start_cluster, tmp_path):
 
         return [name for name, token in tokens.items() if works(token)]
 
+    def refusal_to_link(token):
+        with pytest.raises(AssertionError, match="denied") as refused:
+            call(token, "token.link", name="a", version=1, life_s=3600)
+        return str(refused.value)
+
     def begin(name, gateway="gateway", group="lab", life_s=3600):
         order = {"name": name, "subject": name, "groups": [group], "life_s": life_s}
         return call(gateways[gateway], "session.begin", **order)
@@ -59,7 +64,6 @@ def test_ended_sessions_and_their_links_stay_ended(start_cluster, tmp_path):
     # The links come first, while the cluster has not seen their makers.
     wait_until(lambda: working(links) == ["stays"], what="the end of all other links")
     # A link made from one now could not name the gateway, and so would outlive its revocation.
-    with pytest.raises(AssertionError, match="has not seen the token"):
-        call(links["stays"], "token.link", name="a", version=1, life_s=3600)
+    wait_until(lambda: "has not seen the token" in refusal_to_link(links["stays"]), what="the node's groups")
     wait_until(lambda: working(tokens) == ["stays"], what="the end of all other sessions")
     assert len(json.loads((folder / "cluster.json").read_text())["session_ends"]) == 2
