@@ -174,6 +174,9 @@ struct ExportOptions : TransferOptions {
 
 struct Statistics;  // These two are in statistics.h.
 struct StatisticsOptions;
+struct Pick;  // These three are in render.h.
+struct Rendering;
+struct RenderOptions;
 
 // One viewer: its own connections, credits, thread and version floor. Every method is thread-safe.
 // Once any method has shown version N of a scan, none shows an older one.
@@ -240,6 +243,11 @@ class Client {
   // Measures real values on the nodes that hold them, as bulk work. Fails as `conflict` if this client has
   // shown a newer version of either scan meanwhile.
   Result<Statistics> statistics(const std::string& name, const StatisticsOptions& options);
+
+  // A 3-D view. The nodes cast its rays as background work, and the calling thread folds their pieces.
+  Result<Rendering> render(const std::string& name, const RenderOptions& options);
+  // The point that one pixel of that view shows.
+  Result<Pick> pick(const std::string& name, const RenderOptions& options, double column, double row);
 
   // Reads the slice connections no faster than this, as a slow viewer would. 0 stops reading.
   void limit_reading(double bytes_per_s = std::numeric_limits<double>::infinity());

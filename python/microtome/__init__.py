@@ -4,6 +4,7 @@ from microtome._client import Client, connect
 from microtome._login import login, logout
 from microtome._scan import Scan
 from microtome._types import ArrayOptions, ChannelInfo, DraftInfo, FileOptions, Label, Plane, ScanInfo, Slice
+from microtome._views import Rendering, View
 from microtome.errors import (
     BadIndexError,
     ConflictError,
@@ -39,11 +40,13 @@ __all__ = [
     "OutOfMemoryError",
     "OverloadedError",
     "Plane",
+    "Rendering",
     "Scan",
     "ScanInfo",
     "Slice",
     "SupersededError",
     "UnavailableError",
+    "View",
     "connect",
     "login",
     "logout",

@@ -26,6 +26,7 @@ _MOST_PIECE_BYTES = 16 << 20
 _MOST_PIECE_EXTENTS = 4096
 _PIECES_IN_FLIGHT = 4
 _ROW_BYTES = 6 * 8  # Of a reformat's row: its origin and u.
+_VIEW_PARAMS = {"eye": "from", "size": "viewport", "clip_start": "start", "clip_size": "size"}
 _EXPORTS = {".nii": "nii", ".nii.gz": "nii", ".nrrd": "nrrd", ".raw": "raw"}
 
 
@@ -65,6 +66,21 @@ def _cut(headers: Message, body: memoryview, with_rows: bool) -> Cut:
         doubt=headers["Microtome-Doubt"],
         epoch=int(headers.get("Microtome-Layout-Epoch", 0)),
     )
+
+
+def _view(headers: Message, body: memoryview) -> Cut:
+    if "Microtome-Ray" not in headers:
+        raise not_a_gateway()
+    width, height = map(int, headers["Microtome-Size"].split(","))
+    facts = {
+        "level": int(headers["Microtome-Level"]),
+        "coarse": headers["Microtome-Coarse"] == "true",
+        "pixel": float(headers["Microtome-Pixel"]),
+        "ray": _numbers(headers, "Microtome-Ray", 3)[0],
+        **dict(zip(("origin", "u", "v"), _numbers(headers, "Microtome-Plane", 3), strict=True)),
+    }
+    version, epoch = int(headers["Microtome-Version"]), int(headers["Microtome-Layout-Epoch"])
+    return Cut(body, width, height, version, facts, epoch=epoch)
 
 
 def _pieces(voxels: Voxels, voxel_bytes: int) -> Iterator[tuple[slice, ...]]:
@@ -172,6 +188,21 @@ class Gateway:
         return _PendingSlice(
             lambda cancelled: _cut(*self._http.get(request, cancelled), with_rows), background=order.ahead
         )
+
+    def start_view(self, order: Order, _known: tuple[int, int], floor: int, /) -> _PendingSlice:
+        path = f"{scan_path(order.name)}/render"
+        params = {_VIEW_PARAMS.get(key, key): value for key, value in order.plane.items()}
+        params |= {"min_version": floor, "waited_ms": _waited_ms(order.asked_at)}
+        accept = order.extension and MEDIA_TYPES[order.extension]
+        request = replace(self._request(path, params | {"accept": accept}), lengthy=True)
+
+        def ask(cancelled: Cancelled) -> Cut:
+            if not order.pick:
+                return _view(*self._http.get(request, cancelled))
+            answer = self._json(path, "point", **params, pick=order.pick)
+            return Cut(memoryview(b""), 0, 0, answer["version"], {"point": answer["point"]})
+
+        return _PendingSlice(ask, background=False)
 
     def export(
         self, part: Part, path: str, transfer: Transfer, confirm: Callable[[Version], None], /

@@ -2,7 +2,9 @@
 
 import json
 import os
+import time
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -51,6 +53,34 @@ class _PendingSlice:
         return self._pending.ended_s()
 
 
+class _PendingView:
+    """Its caller's thread folds the view, so it begins only when that waits."""
+
+    def __init__(self, client: _native.Client, order: Order, known: tuple[int, int], floor: int) -> None:
+        self._client, self._order, self._known = client, order, known
+        options = dict(order.plane)
+        if "clip_size" in options:
+            options["clip"] = options.pop("clip_start", (0, 0, 0)), options.pop("clip_size")
+        self._options = filled(_native.RenderOptions(floor, order.asked_at), options)
+
+    def wait(self) -> Cut:
+        order = self._order
+        if order.pick:
+            scan, point = _native.pick(self._client, order.name, self._options, *order.pick)
+            cut = Cut(memoryview(b""), 0, 0, scan.version, {"point": point})
+        else:
+            image = _native.Rendering(self._client, order.name, self._options)
+            scan, facts = image.scan(), {"level": image.level, "coarse": image.coarse}
+            sight = dict(zip(("origin", "u", "v", "ray", "pixel"), image.sight(), strict=True))
+            content = memoryview(image.png() if order.extension else image)
+            cut = Cut(content, image.width, image.height, scan.version, facts | sight)
+        described = None if (scan.version, scan.epoch) == self._known else Nodes.describe(scan)
+        return replace(cut, described=described, epoch=scan.epoch)
+
+    def ended_s(self) -> float:
+        return time.monotonic()
+
+
 class Nodes:
     def __init__(self, cluster: bytes) -> None:
         self.client = _native.Client(cluster)
@@ -90,6 +120,9 @@ class Nodes:
         spec = filled(_native.PlaneSpec(), options)
         pending = _native.PendingSlice(self.client, order.name, floor, spec, like, order.asked_at, background)
         return _PendingSlice(pending, order, known, like)
+
+    def start_view(self, order: Order, known: tuple[int, int], floor: int, /) -> _PendingView:
+        return _PendingView(self.client, order, known, floor)
 
     def export(
         self, part: Part, path: str, transfer: Transfer, _confirm: Callable[[Version], None], /

@@ -32,6 +32,7 @@ from microtome._types import (
     refusing,
     whole,
 )
+from microtome._views import VIEW_FORMS, Rendering, View
 from microtome.errors import DamagedError, DoubtWarning, InvalidError, UnavailableError
 
 _EXTENT_STEP = 31  # Boxes that meet on this grid read no extent twice.
@@ -49,7 +50,8 @@ class _Request:
     def _start(self) -> None:
         connection, name = self._connection, self._order.name
         self._transport, self._floor = connection.transport, connection.floor(name)
-        self._pending = self._transport.start_slice(self._order, connection.newest(name).stamp, self._floor)
+        start = self._transport.start_view if self._order.is_view else self._transport.start_slice
+        self._pending = start(self._order, connection.newest(name).stamp, self._floor)
         self._pid = os.getpid()
 
     def result(self) -> tuple[Cut, Version]:
@@ -71,6 +73,12 @@ class _Request:
             if not self._floor <= cut.version <= version.number:
                 raise UnavailableError(f"the answer about {name} is older than what this client has seen")
             self._start()
+
+
+def _save(path: str, cut: Cut) -> None:
+    with contextlib.closing(Draft(path)) as draft:
+        draft.write([cut.pixels])
+        draft.publish()
 
 
 @dataclass
@@ -188,9 +196,38 @@ class Scan:
                 raise InvalidError("only a .png takes a window")
             window = display_window(window)
         cut, _ = self._accept(self._request(plane, extension=extension, window=window))
-        with contextlib.closing(Draft(path)) as draft:
-            draft.write([cut.pixels])
-            draft.publish()
+        _save(path, cut)
+
+    def _view_request(self, view: View, **how: Any) -> _Request:
+        options = plain_plane(view, VIEW_FORMS)
+        if self._is_level:
+            raise InvalidError(f"render the scan itself, with level={self._level}")
+        if "clip_start" in options and "clip_size" not in options:
+            raise InvalidError("clip_start needs a clip_size")
+        self._verify()
+        return _Request(self._connection, Order(self.name, 0, options, time.monotonic(), is_view=True, **how))
+
+    def render(self, **view: Unpack[View]) -> Rendering:
+        """Makes a 3-D view."""
+        cut, version = self._accept(self._view_request(view))
+        if len(cut.pixels) != 4 * cut.width * cut.height:
+            raise DamagedError(f"{len(cut.pixels)} bytes came for a view of {cut.width} x {cut.height}")
+        image = Rendering((cut.height, cut.width, 4), np.uint8, cut.pixels)
+        vars(image).update(cut.facts, info=version.info(0), version=cut.version)
+        return image
+
+    def save_rendering(self, file: str | os.PathLike[str], **view: Unpack[View]) -> None:
+        """Makes one into a .png, against black."""
+        path = os.fsdecode(path_bytes(file))
+        extension = extension_of(path, [".png"], "a 3-D view is written")
+        _save(path, self._accept(self._view_request(view, extension=extension))[0])
+
+    def pick(self, column: float, row: float, **view: Unpack[View]) -> list[float] | None:
+        """The voxel (x, y, z) that a pixel of that view shows, if any."""
+        with refusing("a pixel is a column and a row"):
+            pixel = float(column), float(row)
+        point: list[float] | None = self._accept(self._view_request(view, pick=pixel))[0].facts["point"]
+        return point
 
     def slices(self, planes: Iterable[Plane], ahead: int = 4) -> Iterator[Slice]:
         """Cuts many, in order, with up to `ahead` in flight. Dropping the iterator cancels them."""

@@ -79,7 +79,7 @@ class Part:
 
 @dataclass(frozen=True)
 class Order:
-    """A slice to cut."""
+    """A slice to cut, or a 3-D view, whose options are then in `plane`."""
 
     name: str
     level: int  # The plane is in this level's voxels.
@@ -88,6 +88,8 @@ class Order:
     ahead: bool = False  # The caller does other work before it waits.
     extension: str | None = None  # If set, the pixels come as a file of that kind.
     window: tuple[float, float] | None = None  # For a PNG.
+    is_view: bool = False
+    pick: tuple[float, float] | None = None  # A view's pixel. The only fact is then its `point`.
 
 
 @dataclass(frozen=True)
@@ -126,6 +128,9 @@ class Transport(Protocol):
 
     def start_slice(self, order: Order, known: tuple[int, int], floor: int, /) -> Pending:
         """Cuts version `floor` or later. The caller has a description with the stamp `known`."""
+
+    def start_view(self, order: Order, known: tuple[int, int], floor: int, /) -> Pending:
+        """Likewise."""
 
     def export(
         self, part: Part, path: str, transfer: Transfer, confirm: Callable[[Version], None], /

@@ -219,7 +219,7 @@ def _size(value: Any) -> list[int]:
     return [whole(width, "each side of size"), whole(height, "each side of size")]
 
 
-_PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
+PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
     **dict.fromkeys(Plane.__optional_keys__, _real),
     **dict.fromkeys(("origin", "u", "v", "w", "centre", "normal"), _vector),
     **{key: partial(text, what=key) for key in ("view", "interp", "slab")},
@@ -234,18 +234,20 @@ _PLAIN_FORMS: dict[str, Callable[[Any], object]] = {
 }
 
 
-def plain_plane(plane: Plane) -> dict[str, Any]:
+def plain_plane(
+    plane: Mapping[str, Any], forms: Mapping[str, Callable[[Any], object]] = PLAIN_FORMS
+) -> dict[str, Any]:
     """A copy of its options, without those that are None. Each has one plain type, so that both transports
     take and refuse the same values."""
     with refusing("a plane must be a dictionary of options"):
         given: dict[str, Any] = dict(plane.items())
     options: dict[str, Any] = {}
     for key, value in given.items():
-        if key not in _PLAIN_FORMS:
+        if key not in forms:
             raise InvalidError(f"unknown option {key!r}")
         if value is not None:
             with refusing(f"{key} is invalid"):
-                options[key] = _PLAIN_FORMS[key](value)
+                options[key] = forms[key](value)
     return options
 
 

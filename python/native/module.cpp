@@ -20,6 +20,7 @@
 #include "microtome/client.h"
 #include "microtome/files.h"
 #include "microtome/plane.h"
+#include "rendering.h"
 #include "waiting.h"
 
 namespace microtome::python {
@@ -36,11 +37,6 @@ std::shared_ptr<Client> connect(const std::string& cluster) {
   return {client.release(), [owner = ::getpid()](Client* ended) {
             if (::getpid() == owner) without_gil([&] { delete ended; });
           }};
-}
-
-// From the clock of `time.monotonic`.
-Time time_of(double seconds) {
-  return Time(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds)));
 }
 
 // A slice in flight. Dropping it cancels the slice.
@@ -445,4 +441,5 @@ PYBIND11_MODULE(_native, module) {
   microtome::python::bind_options(module);
   microtome::python::bind_results(module);
   microtome::python::bind_client(module);
+  microtome::python::bind_rendering(module);
 }

@@ -19,6 +19,11 @@ namespace microtome::python {
 
 namespace py = pybind11;
 
+// From the clock of `time.monotonic`.
+inline Time time_of(double seconds) {
+  return Time(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds)));
+}
+
 [[noreturn]] inline void sleep_until_exit() {
   for (;;) ::pause();
 }

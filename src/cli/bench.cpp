@@ -18,6 +18,7 @@ Action declare(CLI::App& app) {
   add("replay", "Replay a share of the viewers against an existing cluster", declare_replay);
   add("merge", "Join the shares' histories and score them", declare_merge);
   add("check", "Check a recorded history against the five promises", declare_check);
+  add("render", "Time the 3-D views of a turning scan in an existing cluster", declare_render);
   return
       [&app, actions](const Globals& globals) { return actions.at(app.get_subcommands().front())(globals); };
 }

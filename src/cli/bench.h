@@ -12,6 +12,7 @@ Action declare_load(CLI::App& app);
 Action declare_replay(CLI::App& app);
 Action declare_merge(CLI::App& app);
 Action declare_check(CLI::App& app);
+Action declare_render(CLI::App& app);
 
 // Writes a whole run's verified history and its summary, and prints the summary. Fails if a slice was
 // wrong, a version went back or a scan was lost.

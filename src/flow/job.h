@@ -94,6 +94,9 @@ class Job {
   std::size_t loan_cost = 0;     // The credit of a whole extent. With 0, only holders are asked.
   bool striped = false;          // Only the first holders have whole units.
   bool salvages = false;         // If it cannot be whole, it still wants all that can be had.
+  bool takes_asides = false;     // See wire::kAside.
+  bool costly_in_parts =
+      false;  // A cube's extents take far more bytes than it does, so it stays whole on any link.
   bool traced = false;
   bool behind = false;  // Meanwhile it gets no credit.
 

@@ -14,21 +14,21 @@
 #include "geometry/reformat.h"
 #include "geometry/spans.h"
 #include "microtome/files.h"
+#include "microtome/render.h"
 
 namespace microtome::formats {
 namespace {
 
-Bytes encode_npy(const Slice& slice) {
-  const VoxelType type = slice.scan->volume.type;
-  std::string header =
-      fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}, {}{})}}", numpy_type(type),
-                  slice.height, slice.width, type == VoxelType::rgb8 ? ", 3" : "");
+// `image` is a Slice or a Rendering, and `last_axis` ends its shape.
+Bytes encode_npy(const auto& image, VoxelType type, const char* last_axis) {
+  std::string header = fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': ({}, {}{})}}",
+                                   numpy_type(type), image.height, image.width, last_axis);
   header.resize(117, ' ');  // The values start at byte 128.
   header += '\n';
   Bytes out(bytes_of({"\x93NUMPY\x01\x00", 8}));
   out.put(static_cast<std::uint16_t>(header.size()));
   out.append(bytes_of(header));
-  out.append(slice.pixels);
+  out.append(image.pixels);
   return out;
 }
 
@@ -215,7 +215,8 @@ Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional
     return fail(Code::invalid, "a window needs a finite centre and a positive width");
   }
   if (format == ImageFormat::raw) return Bytes(ByteView(slice.pixels));
-  if (format == ImageFormat::npy) return encode_npy(slice);
+  if (format == ImageFormat::npy)
+    return encode_npy(slice, volume.type, volume.type == VoxelType::rgb8 ? ", 3" : "");
   if (format == ImageFormat::nifti) return encode_flat(slice, FlatFormat::nifti);
   if (format == ImageFormat::nrrd) return encode_flat(slice, FlatFormat::nrrd);
   if (format == ImageFormat::tiff) return encode_flat(slice, FlatFormat::tiff);
@@ -233,6 +234,24 @@ Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional
   return encode_png(greys.view(), slice.width, slice.height, false);
 }
 
+Result<ImageFormat> rendering_format(const Path& path) {
+  if (const Result<ImageFormat> format = image_format(path); format && *format <= ImageFormat::png)
+    return format;
+  return refuse(path, "a 3-D view is written as .png, .npy or .raw");
+}
+
+Result<Bytes> encode_rendering(const Rendering& rendering, ImageFormat format) {
+  const std::size_t count = std::size_t{rendering.width} * rendering.height;
+  if (count == 0 || rendering.pixels.size() != 4 * count)
+    return fail(Code::invalid, "the 3-D view lacks the pixels of its width and height");
+  if (format == ImageFormat::raw) return Bytes(ByteView(rendering.pixels));
+  if (format == ImageFormat::npy) return encode_npy(rendering, VoxelType::uint8, ", 4");
+  Bytes colours(3 * count);
+  for (std::size_t pixel = 0; pixel < count; ++pixel)
+    std::memcpy(colours.data() + (3 * pixel), &rendering.pixels[4 * pixel], 3);
+  return encode_png(colours.view(), rendering.width, rendering.height, true);
+}
+
 Result<> write_output(const Path& path, ByteView content) {
   Draft draft = MT_TRY(Draft::file(path));
   MT_TRY(draft.write_at(0, content));
@@ -242,6 +261,11 @@ Result<> write_output(const Path& path, ByteView content) {
 }  // namespace microtome::formats
 
 namespace microtome {
+
+Result<> save_rendering(const Path& path, const Rendering& rendering) {
+  using namespace formats;
+  return write_output(path, MT_TRY(encode_rendering(rendering, MT_TRY(rendering_format(path)))).view());
+}
 
 Result<> save_slice(const Path& path, const Slice& slice, std::optional<DisplayWindow> window,
                     bool black_outside) {

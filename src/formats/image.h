@@ -7,6 +7,10 @@
 #include "base/files.h"
 #include "microtome/slice.h"
 
+namespace microtome {
+struct Rendering;
+}
+
 namespace microtome::formats {
 
 enum class ImageFormat : std::uint8_t {
@@ -27,6 +31,10 @@ Result<ImageFormat> image_format(const Path& path);
 // With `black_outside`, a PNG is black outside the scan, whatever grey the window gives to the fill value.
 Result<Bytes> encode_image(const Slice& slice, ImageFormat format, std::optional<DisplayWindow> window = {},
                            bool black_outside = false);
+
+// The same two for a 3-D view, which is raw, NPY or PNG. A PNG shows it against black.
+Result<ImageFormat> rendering_format(const Path& path);
+Result<Bytes> encode_rendering(const Rendering& rendering, ImageFormat format);
 
 // The file appears whole or not at all.
 Result<> write_output(const Path& path, ByteView content);

@@ -56,6 +56,15 @@ std::vector<std::string> Params::texts(const std::string& name) {
   return values;
 }
 
+std::vector<double> Params::list(const std::string& name) {
+  const auto value = text(name);
+  if (!value) return {};
+  std::vector<double> out(std::ranges::count(*value, ',') + 1);
+  if (parse<double>(*value, out, true)) return out;
+  reject(fmt::format("{} must be finite numbers, separated by commas", name));
+  return {};
+}
+
 std::optional<std::size_t> Params::index_of(const std::string& name,
                                             std::initializer_list<std::string_view> words) {
   const auto value = text(name);

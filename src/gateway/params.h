@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -35,19 +36,12 @@ class Params {
     const auto value = text(name);
     if (!value) return std::nullopt;
     std::array<T, N> out{};
-    const char* at = value->data();
-    const char* const end = at + value->size();
-    for (T& number : out) {
-      const auto [next, error] = std::from_chars(at, end, number);
-      const bool closed = &number == &out.back() ? next == end : next != end && *next == ',';
-      if (error != std::errc() || !closed || (finite && !std::isfinite(static_cast<double>(number)))) {
-        reject_numbers(name, N, std::is_integral_v<T>);
-        return std::nullopt;
-      }
-      at = next + 1;
-    }
-    return out;
+    if (parse<T>(*value, out, finite)) return out;
+    reject_numbers(name, N, std::is_integral_v<T>);
+    return std::nullopt;
   }
+  // Any count of finite numbers, or none if it is absent.
+  std::vector<double> list(const std::string& name);
 
   template <class T>
   std::optional<T> number(const std::string& name, bool finite = true) {
@@ -69,6 +63,19 @@ class Params {
   [[nodiscard]] Result<> finish() const;
 
  private:
+  template <class T>
+  static bool parse(const std::string& text, std::span<T> out, bool finite) {
+    const char* at = text.data();
+    const char* const end = at + text.size();
+    for (T& number : out) {
+      const auto [next, error] = std::from_chars(at, end, number);
+      const bool closed = &number == &out.back() ? next == end : next != end && *next == ',';
+      if (error != std::errc() || !closed || (finite && !std::isfinite(static_cast<double>(number))))
+        return false;
+      at = next + 1;
+    }
+    return true;
+  }
   std::optional<std::size_t> index_of(const std::string& name, std::initializer_list<std::string_view> words);
   void reject_numbers(const std::string& name, std::size_t count, bool whole);
 

@@ -43,6 +43,13 @@ PlaneSpec read_plane(Params& params) {
   return plane;
 }
 
+std::optional<Box> read_box(Params& params) {
+  const auto start = params.numbers<std::uint32_t, 3>("start");
+  const auto size = params.numbers<std::uint32_t, 3>("size");
+  if (start && !size) params.reject("start needs a size");
+  return size ? std::optional(Box{start.value_or(Dims{}), *size}) : std::nullopt;
+}
+
 std::size_t most_bytes(const SliceRequest& request) {
   const std::size_t pixels = std::size_t{request.width} * request.height;
   return pixels > geometry::kMaxSlicePixels ? 0 : pixels * voxel_bytes(VoxelType::float32);

@@ -18,6 +18,9 @@ inline FramePick read_frames(Params& params) {
   return {params.number<std::uint32_t>("time"), params.number<std::uint32_t>("channel")};
 }
 
+// The parameters `start` and `size`.
+std::optional<Box> read_box(Params& params);
+
 // Fails unless the pick leaves one frame, so that nobody takes the first for the whole scan.
 inline Result<FrameIndex> only_frame(const Volume& volume, const FramePick& pick) {
   if (MT_TRY(picked_volume(volume, pick)).frames() == 1) return pick.in_scan();

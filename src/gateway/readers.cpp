@@ -35,19 +35,22 @@ class Readers::Reader final : client::Viewer::Host, public std::enable_shared_fr
   void slice(Errand errand, client::Viewer::Done done) {
     ++unfinished;
     ++lane.load;
-    lane.engine->loop().post([self = shared_from_this(), errand = std::move(errand), done = std::move(done)] {
-      self->used_at_ = Clock::now();
-      if (self->resting_) self->schedule_poll();
-      if (errand.opened) std::ignore = self->viewer_.show(errand.opened, errand.options.asked_at);
-      if (const ops::Version opened = self->user_->opened(errand.scan)) self->viewer_.adopt(opened);
-      const auto finish = [&reader = *self, done](Result<Slice> slice) {
-        --reader.unfinished;
-        --reader.lane.load;
-        done(std::move(slice));
-      };
-      if (errand.box) return self->viewer_.read(errand.scan, *errand.box, errand.options, finish);
-      self->viewer_.slice(errand.scan, errand.request, errand.options, finish, errand.tiles);
-    });
+    lane.engine->loop().post(
+        [self = shared_from_this(), errand = std::move(errand), done = std::move(done)]() mutable {
+          self->used_at_ = Clock::now();
+          if (self->resting_) self->schedule_poll();
+          if (errand.opened) std::ignore = self->viewer_.show(errand.opened, errand.options.asked_at);
+          if (const ops::Version opened = self->user_->opened(errand.scan)) self->viewer_.adopt(opened);
+          const auto finish = [&reader = *self, done](Result<Slice> slice) {
+            --reader.unfinished;
+            --reader.lane.load;
+            done(std::move(slice));
+          };
+          if (errand.operation)
+            return self->viewer_.run(errand.scan, std::move(errand.operation), errand.options, finish);
+          if (errand.box) return self->viewer_.read(errand.scan, *errand.box, errand.options, finish);
+          self->viewer_.slice(errand.scan, errand.request, errand.options, finish, errand.tiles);
+        });
   }
 
   Lane& lane;

@@ -15,8 +15,9 @@ struct Errand {
   SliceRequest request;
   SliceOptions options;
   std::shared_ptr<ops::Tiles> tiles;
-  ops::Version opened;               // If set, the slice is of this version or a later one.
-  std::optional<ops::BoxOrder> box;  // In place of `request`.
+  ops::Version opened;                             // If set, the slice is of this version or a later one.
+  std::optional<ops::BoxOrder> box;                // In place of `request`.
+  std::unique_ptr<client::Operation> operation{};  // In place of either.
 };
 
 // A reader is a client::Viewer on one lane. These are those of one WebSocket, or of one user's HTTP requests.

@@ -49,10 +49,7 @@ Async<Result<Reply>> measure_scan(Call call) {
   options.bins = params.number<std::uint32_t>("bins").value_or(0);
   options.range = params.numbers<double, 2>("range");
   options.expected_version = params.number<std::uint64_t>("version").value_or(0);
-  const auto start = params.numbers<std::uint32_t, 3>("start");
-  const auto size = params.numbers<std::uint32_t, 3>("size");
-  if (start && !size) params.reject("start needs a size");
-  if (size) options.box = {start.value_or(Dims{}), *size};
+  options.box = read_box(params);
   MT_CO_TRY(params.finish());
 
   const std::shared_ptr<User> user = call.readers->user();

@@ -56,6 +56,9 @@ Result<std::optional<Intake::Admitted>> Intake::admit(wire::Ask& ask, HasRoom ha
   ops::Leaf leaf = MT_TRY(leaf_for(ask));
   const VersionId version = MT_TRY(version_of(order));
   if (principal_.limited()) MT_TRY(host_.check_name(name, version));
+  std::shared_ptr<RayWork> rays;
+  if (leaf.on_rays) rays = MT_TRY(RayWork::list(host_, leaf.on_rays, ask));
+  ask.order.background |= rays != nullptr;
   Demand demand;
   demand.version = version;
   demand.type = leaf.type;
@@ -67,7 +70,7 @@ Result<std::optional<Intake::Admitted>> Intake::admit(wire::Ask& ask, HasRoom ha
   if (leaf.on_cubes) cubes = MT_TRY(CubeWork::list(leaf.on_cubes, extents_, ask.extents, listed));
   const std::span<const ExtentId> needed = cubes ? listed : ask.extents;
   const bool decodes = !leaf.on_blob;
-  if (decodes && ask.mode != wire::Ask::Mode::prefetch)
+  if (decodes && !rays && ask.mode != wire::Ask::Mode::prefetch)
     popularity_ = extents_.count_ask(demand, needed, host_.now());
   const bool crowded = popularity_ >= ask.spreading.threshold;
   if (!ask.spreading.lenders.empty() && !cubes) {
@@ -86,7 +89,8 @@ Result<std::optional<Intake::Admitted>> Intake::admit(wire::Ask& ask, HasRoom ha
   (order.background ? account_->background_extents : account_->viewed_extents) += std::ssize(needed);
   if (order.background) meters().background += std::ssize(needed);
   const bool declined = crowded && ask.spreading.threshold > 0 && !demand.lenders;
-  return Admitted{std::move(demand), std::move(leaf), std::move(cubes), popularity_, declined};
+  return Admitted{std::move(demand), std::move(leaf), std::move(cubes),
+                  popularity_,       declined,        std::move(rays)};
 }
 
 // Takes in what the client says of itself.

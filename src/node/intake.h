@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "node/cube_work.h"
+#include "node/ray_work.h"
 #include "node/session_host.h"
 #include "wire/long_orders.h"
 
@@ -22,7 +23,8 @@ class Intake {
     ops::Leaf leaf;
     std::unique_ptr<CubeWork> cubes;  // If the ask names cubes.
     std::uint32_t popularity = 0;
-    bool declined = false;  // It is a crowd's, and the client has other nodes to ask.
+    bool declined = false;            // It is a crowd's, and the client has other nodes to ask.
+    std::shared_ptr<RayWork> rays{};  // If the leaf casts them.
   };
   // Whether the session can take another ask, of so many extents.
   using HasRoom = absl::FunctionRef<bool(std::size_t extents)>;

@@ -5,6 +5,8 @@
 
 namespace microtome::node {
 
+struct RayHost;
+
 class SessionHost {
  public:
   virtual ~SessionHost() = default;
@@ -23,6 +25,8 @@ class SessionHost {
   // See flow::MeanLag, for the whole node.
   virtual void on_lag(std::uint8_t /*percent*/) {}
   [[nodiscard]] virtual std::uint8_t mean_lag_percent() const { return 0; }
+  // Null if it casts no rays.
+  [[nodiscard]] virtual const RayHost* ray_host() const { return nullptr; }
   // See TileService::NameCheck.
   virtual Result<> check_name(std::string_view /*name*/, VersionId /*id*/) { return {}; }
 };

@@ -7,6 +7,7 @@
 #include "flow/lag.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
+#include "node/renderer.h"
 #include "node/tile_session.h"
 #include "ops/lacks.h"
 #include "wire/connection.h"
@@ -50,18 +51,19 @@ Load read_load(store::Store& store) {
 // A session on a real connection.
 class SocketSession : public wire::Session, SessionHost {
  public:
-  SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
+  SocketSession(wire::Connection& connection, const wire::Principal& principal, const RayHost& rays,
                 flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
         principal_(principal),
         connection_(connection),
+        rays_(rays),
         mean_lag_(mean_lag),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
                 count_busy_time(connection_.loop());
               }),
-        session_(std::make_shared<TileSession>(static_cast<SessionHost&>(*this), principal, extents,
+        session_(std::make_shared<TileSession>(static_cast<SessionHost&>(*this), principal, rays.extents,
                                                ops::all_operations(), pass_key)) {}
 
   Result<> on_frame(wire::Kind kind, ByteView body) override {
@@ -86,6 +88,7 @@ class SocketSession : public wire::Session, SessionHost {
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
+  [[nodiscard]] const RayHost* ray_host() const override { return &rays_; }
   void on_lag(std::uint8_t percent) override { mean_lag_.add(percent, now()); }
   [[nodiscard]] std::uint8_t mean_lag_percent() const override { return mean_lag_.percent(now()); }
 
@@ -93,6 +96,7 @@ class SocketSession : public wire::Session, SessionHost {
   const wire::Principal& principal_;  // The server keeps it up to date, and for longer than the session.
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
+  const RayHost& rays_;
   flow::MeanLag& mean_lag_;
   bool yields_ = false;
   wire::Event turn_;
@@ -103,24 +107,30 @@ class SocketSession : public wire::Session, SessionHost {
 // cache's memory is touched ahead of use, but only as far as the node has data to fill it.
 class BackedCache : public TileService {
  public:
-  BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours)
+  BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours,
+              unsigned threads)
       : cache_(std::move(cache)),
         store_(store),
         borrower_(*cache_, std::move(neighbours)),
+        renderer_(cache_->bytes(), threads),
         thread_([this](const std::stop_token& stop) { follow(stop); }) {
-    store_.on_removed([this](VersionId version) { cache_->forget(version); });
+    store_.on_removed([this](VersionId version) {
+      cache_->forget(version);
+      renderer_.summaries.forget(version);
+    });
   }
   ~BackedCache() override { store_.on_removed({}); }
 
   [[nodiscard]] flow::MeanLag& mean_lag() { return mean_lag_; }
   [[nodiscard]] ExtentCache& cache() const { return *cache_; }
+  [[nodiscard]] Summaries& summaries() { return renderer_.summaries; }
 
   // Called on the loop's thread.
-  Result<ExtentReader*> reader_for(wire::Loop& loop) {
+  Result<const RayHost*> access_for(wire::Loop& loop) {
     const std::scoped_lock lock(readers_mutex_);
     std::unique_ptr<ExtentReader>& reader = readers_[&loop];
     if (!reader) reader = MT_TRY(ExtentReader::open(loop, {*cache_, store_, borrower_, popularity_}));
-    return reader.get();
+    return &renderer_.host_for(loop, *reader);
   }
 
   // True once all of it is backed.
@@ -148,6 +158,7 @@ class BackedCache : public TileService {
   std::size_t backed_ = 0;
   std::mutex readers_mutex_;
   std::map<wire::Loop*, std::unique_ptr<ExtentReader>> readers_;
+  Renderer renderer_;
   std::jthread thread_;
 };
 
@@ -176,14 +187,14 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
                                                           std::size_t cache_bytes,
                                                           const std::string& pass_key, Neighbours neighbours,
                                                           NameCheck check_name) {
-  auto service =
-      std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store, std::move(neighbours));
+  auto service = std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store,
+                                               std::move(neighbours), server.threads());
   ExtentCache& cache = service->cache();
   server.on_stream([&backed = *service, pass_key, check_name = std::move(check_name)](
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
     return std::make_unique<SocketSession>(connection, principal,
-                                           *MT_TRY(backed.reader_for(connection.loop())), backed.mean_lag(),
+                                           *MT_TRY(backed.access_for(connection.loop())), backed.mean_lag(),
                                            pass_key, check_name);
   });
   server.on_ping([&mean_lag = service->mean_lag()] { return mean_lag.percent(Clock::now()); });
@@ -191,6 +202,7 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
               backed.back();
               cache.clear();
+              backed.summaries().forget(std::nullopt);
               return wire::Message{};
             });
   server.on(

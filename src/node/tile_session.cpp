@@ -17,7 +17,8 @@ constexpr std::size_t kTurnBytes = 256 * kKiB;
 constexpr std::int64_t kMuchUnsent = 32 * kMiB;
 constexpr Work kFrameWork = 48'000;
 constexpr std::size_t kFrameExtents = 56;
-constexpr Work kLeastWork = 256;  // What an extent costs however small its answer is.
+constexpr Work kLeastWork = 256;          // What an extent costs however small its answer is.
+constexpr std::size_t kBytesPerWork = 2;  // Of an answer that is only encrypted and sent.
 constexpr std::size_t kMaxReading = 768;
 constexpr std::size_t kMaxBlobDepth = 128;  // A hard disk needs many reads in its queue, to join them.
 constexpr std::int64_t kMaxNodeBlobs = 1024;
@@ -116,7 +117,7 @@ Result<> TileSession::on_frame(wire::Kind kind, ByteView body) {
 bool TileSession::has_room(std::size_t extents) {
   for (auto& [id, task] : tasks_) {
     if (task.todo.capacity() > 2 * task.todo.size()) task.todo.shrink_to_fit();
-    extents += task.to_look_up();
+    extents += task.rays ? task.unanswered : task.to_look_up();
   }
   return tasks_.size() < kMaxTasks && extents <= kMaxQueuedExtents;
 }
@@ -144,6 +145,9 @@ Result<> TileSession::add_task(wire::Ask ask) {
   task.popularity = admitted->popularity;
   if (admitted->declined) {
     decline_all(task, ask.extents);
+  } else if (admitted->rays) {
+    task.rays = std::move(admitted->rays);
+    task.rays->start(demand, [this] { want_turn(); });
   } else if (admitted->cubes) {
     task.cubes = std::move(admitted->cubes);
   } else {
@@ -288,11 +292,12 @@ bool TileSession::work_on(bool background, Work& allowance) {
     Task& task = current->second;
     if (task.background != background) continue;
     const auto run = task.cubes       ? &TileSession::run_cubes
+                     : task.rays      ? &TileSession::run_rays
                      : task.decodes() ? &TileSession::run_leaf
                                       : &TileSession::run_blob_leaf;
     allowance -= std::min(allowance, (this->*run)(task, allowance));
     more = more || !task.blobs.empty() || (task.to_look_up() > 0 && room_to_read(task) > 0) ||
-           (task.cubes && task.cubes->has_answer(host_.now()));
+           (task.cubes && task.cubes->has_answer(host_.now())) || (task.rays && task.rays->has_answer());
     if (task.unanswered > 0) continue;
     meters().ask.record(host_.now() - task.asked_at);
     drop(current);
@@ -330,9 +335,10 @@ void TileSession::take_turn() {
 std::optional<Time> TileSession::settle_pins() {
   std::optional<Time> first;
   for (auto& [id, task] : tasks_) {
-    if (!task.cubes) continue;
-    if (host_.backlog() > 0) task.cubes->let_go();
-    if (const auto due_at = task.cubes->due_at()) first = std::min(first.value_or(*due_at), *due_at);
+    if (!task.cubes && !task.rays) continue;
+    if (task.cubes && host_.backlog() > 0) task.cubes->let_go();
+    if (const auto due_at = task.cubes ? task.cubes->due_at() : task.rays->due_at())
+      first = std::min(first.value_or(*due_at), *due_at);
   }
   return first;
 }
@@ -391,6 +397,16 @@ std::size_t TileSession::look_up(const Task& task, std::vector<ExtentId>& todo,
   }
   todo.resize(todo.size() - count);
   return reads;
+}
+
+// The rays are cast on other threads, so a turn only sends what is ready.
+Work TileSession::run_rays(Task& task, Work allowance) {
+  task.rays->advance();
+  const std::size_t room = std::min(room_to_send(), allowance * kBytesPerWork);
+  if (room == 0 || !task.rays->has_answer()) return 0;
+  const std::size_t before = out_.size();
+  answer(task, [&] { return task.rays->answer(room, out_); });
+  return (out_.size() - before) / kBytesPerWork;
 }
 
 // As run_leaf, but cubes that wait keep their pins.

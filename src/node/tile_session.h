@@ -51,6 +51,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
     Time read_at;  // When a read last ended.
     std::uint32_t popularity = 0;
     std::unique_ptr<CubeWork> cubes;  // If it names cubes. It then has no `todo` of its own.
+    std::shared_ptr<RayWork> rays;    // Likewise.
 
     [[nodiscard]] std::size_t to_look_up() const { return cubes ? cubes->todo() : todo.size(); }
     [[nodiscard]] bool decodes() const { return !leaf.on_blob; }
@@ -65,6 +66,7 @@ class TileSession : public Waiter, public std::enable_shared_from_this<TileSessi
   void answer(Task& task, Fill fill);
   std::size_t look_up(const Task& task, std::vector<ExtentId>& todo,
                       std::vector<geometry::ExtentView>& pinned, std::size_t count);
+  geometry::Work run_rays(Task& task, geometry::Work allowance);
   geometry::Work run_cubes(Task& task, geometry::Work allowance);
   [[nodiscard]] std::optional<Time> settle_pins();
   geometry::Work run_leaf(Task& task, geometry::Work allowance);

@@ -10,6 +10,10 @@
 #include "geometry/cut.h"
 #include "wire/frames.h"
 
+namespace microtome::render {
+class Scene;
+}
+
 namespace microtome::ops {
 
 // What a node does with each cube of an ask that names cubes.
@@ -24,8 +28,8 @@ class CubeLeaf {
                                      std::span<const ExtentId> all, Bytes& out) const = 0;
 };
 
-// What a node does with each extent of one ask. It has `on_cubes`, or one of the two functions. Each appends
-// a wire::Answer and at most geometry::kMaxBlobBytes for every extent that it answers.
+// What a node does with each extent of one ask. It has `on_cubes`, `on_rays` or one of the two functions.
+// Each appends a wire::Answer and at most geometry::kMaxBlobBytes for every extent that it answers.
 struct Leaf {
   VoxelType type = VoxelType::uint16;
   geometry::Work work = 0;  // A guess for a typical extent, by which a node picks how many to look up.
@@ -36,7 +40,8 @@ struct Leaf {
   // Takes an extent as it is stored. Its read is bulk work, and leaves the cache alone. With `work` it runs
   // in background turns, and without as soon as the read ends.
   std::function<void(ExtentId, ByteView blob, Bytes& out)> on_blob;
-  std::shared_ptr<const CubeLeaf> on_cubes;  // It takes decoded extents too.
+  std::shared_ptr<const CubeLeaf> on_cubes;      // It takes decoded extents too.
+  std::shared_ptr<const render::Scene> on_rays;  // For node::RayWork, whose answers may have any length.
 };
 
 // Makes a leaf from an order's parameters, which are untrusted.

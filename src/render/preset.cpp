@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/json.h"
 #include "geometry/lattice.h"
 #include "render/view.h"
 
@@ -31,27 +32,29 @@ std::vector<Stop> stops_of(std::string_view name) {
 
 }  // namespace
 
-Result<Look> preset(std::string_view name, const Volume& volume) {
+Result<Look> preset(std::string_view name, const Volume& volume, Look own) {
   const std::vector<Stop> stops = stops_of(name);
   if (stops.empty())
-    return fail(Code::invalid, "there is no preset '{}': use bone, skin, translucent or maximum", name);
+    return fail(Code::invalid, "there is no preset {}: use bone, skin, translucent or maximum", dump(name));
   const bool is_ct = volume.unit == "HU";
-  if (!is_ct && !volume.window)
-    return fail(Code::invalid,
-                "a preset needs Hounsfield units or a display window, and the scan has neither");
-  Look look{.maximum = name == "maximum"};
-  for (const Stop& stop : stops) {
-    const double value =
-        is_ct ? stop.hounsfield : volume.window->centre + ((stop.share - 0.5) * volume.window->width);
-    look.curve.push_back({value, stop.opacity, stop.colour});
+  own.maximum |= name == "maximum";
+  if (own.curve.empty()) {
+    if (!is_ct && !volume.window)
+      return fail(Code::invalid,
+                  "a preset needs Hounsfield units or a display window, and the scan has neither");
+    for (const Stop& stop : stops) {
+      const double value =
+          is_ct ? stop.hounsfield : volume.window->centre + ((stop.share - 0.5) * volume.window->width);
+      own.curve.push_back({value, stop.opacity, stop.colour});
+    }
   }
-  if (is_ct && volume.spacing_mm) return look;
-  // Other scans may be of any size. A surface is a voxel deep, and a haze is a share of the whole.
+  // Other scans than a CT may be of any size. A surface is a voxel deep, and a haze is a share of the whole.
   const Vec3 spacing = geometry::Lattice::of(volume).spacing();
   const auto side = [&](std::size_t axis) { return spacing[axis] * volume.dims[axis]; };
-  look.depth =
+  const double depth =
       name == "translucent" ? std::max({side(0), side(1), side(2)}) / 256 : std::ranges::min(spacing);
-  return look;
+  own.depth = own.depth.value_or(is_ct && volume.spacing_mm ? 1 : depth);
+  return own;
 }
 
 }  // namespace microtome::render

@@ -33,7 +33,7 @@ Result<> check_look(const Look& look) {
       look.curve.front().value == look.curve.back().value) {
     return fail(Code::invalid, "a curve's values must never fall, and its last must be above its first");
   }
-  if (!std::isnormal(look.depth) || look.depth < 0)
+  if (look.depth && (!std::isnormal(*look.depth) || *look.depth < 0))
     return fail(Code::invalid, "a curve's depth must be above 0");
   return {};
 }
@@ -54,20 +54,12 @@ Result<Camera> aim(const Volume& volume, const View& view) {
   return Camera{unit(right), cross(ahead, unit(right)), ahead, pixel};
 }
 
-// The coarsest level whose halved voxels are not much larger than a pixel, and that leaves the clip box some
-// depth.
-std::uint32_t suitable_level(const ScanInfo& scan, const Box& clip, double pixel) {
-  const Vec3 spacing = Lattice::of(scan.volume).spacing();
-  for (std::uint32_t level = 1; level < scan.levels; ++level) {
-    const Vec3 factors = level_factors(scan, level);
-    for (std::size_t axis = 0; axis < 3; ++axis) {
-      if (factors[axis] > 1 && (factors[axis] * spacing[axis] > std::numbers::sqrt2 * pixel ||
-                                (clip.size[axis] > 1 && clip.size[axis] <= factors[axis]))) {
-        return level - 1;
-      }
-    }
-  }
-  return scan.levels - 1;
+Box clip_of(const Volume& volume, const View& view) { return view.clip.value_or(Box{.size = volume.dims}); }
+
+constexpr Vec3 kHalves{0.5, 0.5, 0.5};
+
+Vec3 centre_of(const Volume& volume, const View& view) {
+  return view.centre.value_or((to_vec(volume.dims) * 0.5) - kHalves);
 }
 
 // Numbers beyond every limit stay beyond them.
@@ -108,23 +100,14 @@ double lay_rays(const Lattice& lattice, const Camera& camera, const Vec3& centre
   return length(lattice.step_mm(ahead * step));
 }
 
-Look::Point point_at(const Look& look, double value) {
-  const auto after = std::ranges::upper_bound(look.curve, value, {}, &Look::Point::value);
-  if (after == look.curve.begin()) return look.curve.front();
-  if (after == look.curve.end()) return look.curve.back();
-  const Look::Point& before = after[-1];
-  const double share = (value - before.value) / (after->value - before.value);
-  return {value, std::lerp(before.opacity, after->opacity, share),
-          before.colour + ((after->colour - before.colour) * share)};
-}
-
 void fill_table(const Look& look, double step_mm, RenderRequest& request) {
   for (std::size_t knot = 0; knot < RenderRequest::kKnots; ++knot) {
     const double share = static_cast<double>(knot) / (RenderRequest::kKnots - 1);
     const Look::Point point =
         knot == 0 ? look.curve.front()
                   : point_at(look, std::lerp(look.curve.front().value, look.curve.back().value, share));
-    request.table[0][knot] = std::lrint((1 - std::pow(1 - point.opacity, step_mm / look.depth)) * kFull);
+    request.table[0][knot] =
+        std::lrint((1 - std::pow(1 - point.opacity, step_mm / look.depth.value_or(1))) * kFull);
     for (std::size_t channel = 0; channel < 3; ++channel)
       request.table[channel + 1][knot] = std::lrint(point.colour[channel] * kWhite);
   }
@@ -149,6 +132,43 @@ void light(const Lattice& lattice, const Camera& camera, RenderRequest& request)
 
 }  // namespace
 
+Look::Point point_at(const Look& look, double value) {
+  const auto after = std::ranges::upper_bound(look.curve, value, {}, &Look::Point::value);
+  if (after == look.curve.begin()) return look.curve.front();
+  if (after == look.curve.end()) return look.curve.back();
+  const Look::Point& before = after[-1];
+  const double share = (value - before.value) / (after->value - before.value);
+  return {value, std::lerp(before.opacity, after->opacity, share),
+          before.colour + ((after->colour - before.colour) * share)};
+}
+
+// The coarsest level whose halved voxels are not much larger than a pixel, and that leaves the clip box some
+// depth.
+std::uint32_t suitable_level(const ScanInfo& scan, const View& view) {
+  const Box clip = clip_of(scan.volume, view);
+  const double pixel = aim(scan.volume, view)->pixel;
+  const Vec3 spacing = Lattice::of(scan.volume).spacing();
+  for (std::uint32_t level = 1; level < scan.levels; ++level) {
+    const Vec3 factors = level_factors(scan, level);
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      if (factors[axis] > 1 && (factors[axis] * spacing[axis] > std::numbers::sqrt2 * pixel ||
+                                (clip.size[axis] > 1 && clip.size[axis] <= factors[axis]))) {
+        return level - 1;
+      }
+    }
+  }
+  return scan.levels - 1;
+}
+
+Sight sight_of(const Volume& volume, const View& view) {
+  const Camera camera = aim(volume, view).value();
+  const Lattice lattice = Lattice::of(volume);
+  const Vec3 u = lattice.step_voxels(camera.right * camera.pixel);
+  const Vec3 v = lattice.step_voxels(camera.down * camera.pixel);
+  return {centre_of(volume, view) - (u * ((view.width - 1) / 2.0)) - (v * ((view.height - 1) / 2.0)), u, v,
+          lattice.step_voxels(camera.ahead), camera.pixel};
+}
+
 Result<RenderRequest> resolve(const ScanInfo& scan, const View& view) {
   const Volume& volume = scan.volume;
   const Look& look = view.look;
@@ -158,14 +178,13 @@ Result<RenderRequest> resolve(const ScanInfo& scan, const View& view) {
   const Camera camera = MT_TRY(aim(volume, view));
   if (std::isnan(view.step) || view.step < 0.125 || view.step > 1)
     return fail(Code::invalid, "the step must be from 1/8 to 1 voxel");
-  const Box clip = view.clip.value_or(Box{.size = volume.dims});
+  const Box clip = clip_of(volume, view);
   for (std::size_t axis = 0; axis < 3; ++axis) {
     if (clip.size[axis] == 0 || std::uint64_t{clip.start[axis]} + clip.size[axis] > volume.dims[axis])
       return fail(Code::invalid, "the clip box is empty or leaves the scan along {}", "xyz"[axis]);
   }
-  RenderRequest request{.level = view.level.value_or(suitable_level(scan, clip, camera.pixel)),
-                        .width = view.width,
-                        .height = view.height};
+  RenderRequest request{
+      .level = view.level.value_or(suitable_level(scan, view)), .width = view.width, .height = view.height};
   if (request.level >= scan.levels)
     return fail(Code::invalid, "there is no level {}: the scan has {}", request.level, scan.levels);
   request.clip = halved_box(clip, shape_of(scan).halvings(request.level));
@@ -178,8 +197,7 @@ Result<RenderRequest> resolve(const ScanInfo& scan, const View& view) {
                            camera.pixel * std::numbers::sqrt2 < std::ranges::min(lattice.spacing());
     request.mode = magnified ? RenderMode::maximum : RenderMode::nearest_maximum;
   }
-  constexpr Vec3 kHalves{0.5, 0.5, 0.5};
-  const Vec3 centre = view.centre.value_or((to_vec(volume.dims) * 0.5) - kHalves);
+  const Vec3 centre = centre_of(volume, view);
   if (!finite(centre)) return fail(Code::invalid, "the view's centre must be finite");
   const double step_mm =
       lay_rays(lattice, camera, divided(centre + kHalves, factors) - kHalves, view.step, request);

@@ -17,4 +17,8 @@ struct PieceHead {
   std::uint16_t brought = 0;  // Those of the extents that this piece was cut from.
 };
 
+// An Answer with this name ends no extent or cube. The job merges it whatever has been answered, so it can
+// bring part of a long answer, or one that many extents share. An empty one shows that the node is at work.
+inline constexpr ExtentId kAside = ~ExtentId{0};
+
 }  // namespace microtome::wire

@@ -125,6 +125,7 @@ class SocketServer : public Server {
     for (const auto& [method, route] : shared_.routes) route.pool->stop();
   }
   [[nodiscard]] std::uint16_t port() const override { return lobby_.port(); }
+  [[nodiscard]] unsigned threads() const override { return shared_.options.threads; }
 
  private:
   void hand_to(Crew crew, Connection::Parcel parcel, Time came_at) {

@@ -45,6 +45,7 @@ class Server : public Router {
   // Closes every connection and waits for running handlers. Call it before destroying what they use.
   virtual void stop() = 0;
   [[nodiscard]] virtual std::uint16_t port() const = 0;
+  [[nodiscard]] virtual unsigned threads() const = 0;
 };
 
 }  // namespace microtome::wire

@@ -4,7 +4,7 @@ target_link_libraries(sim_site PUBLIC mt_node mt_client)
 # libstdc++ 12's own std::stable_sort calls a function that it has deprecated.
 target_compile_options(sim_site PRIVATE -Wno-deprecated-declarations)
 
-microtome_tests(flow sim_site SHARDS 4)
+microtome_tests(flow sim_site mt_reference SHARDS 4)
 target_sources(flow_test PRIVATE sim_cluster.cpp)
 
 find_package(CLI11 REQUIRED)

@@ -22,16 +22,21 @@ class Stage {
     return {.type = shape.type, .dims = shape.dims, .voxels = voxels_.view(), .halved_axes = axes_};
   }
 
-  const std::byte* extent(const Scene& scene, ExtentId id) {
-    geometry::Scratch<std::byte>& slot = extents_[id];
-    if (slot.data() != nullptr) return slot.data();
-    const std::uint32_t level = scene.shaded() ? scene.request().level : 0;
+  Bytes blob(ExtentId id) {
+    std::uint32_t level = 0;
+    while (!geometry::grid_of(shape, level).holds(id)) ++level;
     if (level > 0 && levels_[level].empty()) levels_[level] = reference::level_voxels(dense(), level);
-    const geometry::Grid& grid = scene.grid();
+    const geometry::Grid grid = geometry::grid_of(shape, level);
     Bytes blob;
     geometry::encode_extent(shape.type, (level == 0 ? voxels_ : levels_[level]).view(), {.size = grid.dims},
                             grid.box(grid.cell(id)), blob);
-    const ByteView packed = geometry::decode_extent(shape.type, blob.view()).value();
+    return blob;
+  }
+
+  const std::byte* extent(ExtentId id) {
+    geometry::Scratch<std::byte>& slot = extents_[id];
+    if (slot.data() != nullptr) return slot.data();
+    const ByteView packed = geometry::decode_extent(shape.type, blob(id).view()).value();
     geometry::store_extent(packed, slot.reserve(packed.size()));
     return slot.data();
   }
@@ -44,14 +49,14 @@ class Stage {
         const Dims cell = geometry::Grid{.counts = cube.size}.cell(index);
         if (!cells.has(cell)) continue;
         const ExtentId id = scene.grid().id(cube.start) + scene.grid().id(cell) - scene.grid().first;
-        finder.add(id, extent(scene, id));
+        finder.add(id, extent(id));
       }
       MT_CHECK(cast_peaks(scene, cube, finder.finish(), piece));
       return piece;
     }
     Caster caster(scene, cube, cells);
     while (const auto id = caster.next()) {
-      const std::byte* const voxels = extent(scene, *id);
+      const std::byte* const voxels = extent(*id);
       const Dims size = scene.grid().box(scene.grid().cell(*id)).size;
       if (with_bounds && caster.skip(bounds_of(shape.type, voxels, size))) continue;
       caster.cast(voxels);

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 from conftest import Cluster, Program
-from scans import assert_slice, exported, oblique_plane
+from scans import assert_maximum, assert_slice, exported, oblique_plane
 
 # The tokens of 6b7107a and 683bf72 were made for 90 days. The others never expire.
 EXPIRY_UNIX_S = {"6b7107a": 1807089897, "683bf72": 1807131807}
@@ -44,6 +44,7 @@ def assert_holds(cluster, volumes):
     wide = volumes["wide"]
     for level in 0, 1:
         assert_slice(cluster, "wide", wide, level=level, interp="linear", **oblique_plane(wide, 1))
+    assert_maximum(cluster, "wide", wide)
     info = cluster.json("info", "replaced")
     assert (info["version"], info["spacing_mm"]) == (2, [0.5, 0.5, 2])
     assert cluster.json("info", "labels")["labels"]

@@ -47,3 +47,22 @@ def assert_slice(cluster, name, volume, **plane):
     expected = numpy_model.cut(volume, **plane)
     assert (pixels.dtype, pixels.shape) == (expected.dtype, expected.shape)
     assert pixels.tobytes() == expected.tobytes()
+
+
+def rendered(cluster, name, *words, **view):
+    path = cluster.dir.with_name("view.npy")
+    cluster("render", name, *words, *as_options(view), "-o", path)
+    return np.load(path)
+
+
+def assert_maximum(cluster, name, volume):
+    """Seen along z with a pixel for each voxel, it is NumPy's. The scan has no spacing, and its values are 16-bit."""
+    view = {
+        "preset": "maximum",
+        "from": (0, 0, -1),
+        "up": (0, -1, 0),
+        "pixel": 1,
+        "size": volume.shape[:0:-1],
+    }
+    picture = rendered(cluster, name, "--point=0,0,0,0,0", "--point=8160,1,1,1,1", **view)
+    assert np.array_equal(picture[..., 3], np.minimum((np.rint(volume.max(0) / 4) + 4) // 8, 255))
