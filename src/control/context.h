@@ -21,6 +21,8 @@ using Needs = std::map<NodeId, std::uint64_t>;
 // The controller lists the copies of so many extents of a version at once.
 inline constexpr ExtentId kPartExtents = 1U << 21;
 
+class NameBatches;
+
 struct Context {
   static constexpr Duration kBriefWait = 200ms;
   static constexpr Duration kLongestProbe = 10s;
@@ -34,6 +36,7 @@ struct Context {
   std::string pass_key{};  // See ScanRecord::add_pass.
   ExtentId part_extents = kPartExtents;
   Time started = runtime.now();
+  NameBatches* name_batches = nullptr;  // If it is set, `read_name` goes through it.
 
   [[nodiscard]] wire::Calls calls() const { return {rpc, runtime}; }
   [[nodiscard]] Duration uptime() const { return runtime.now() - started; }

@@ -1,9 +1,7 @@
-// A mutex that is granted in the order of asking. With std::mutex, a thread that unlocks and locks again at
-// once keeps the others waiting until it has finished altogether.
+// A mutex that its holder cannot take again ahead of a waiter. With std::mutex, a thread that unlocks and
+// locks again at once keeps the others waiting until it has finished altogether.
 #pragma once
 
-#include <condition_variable>
-#include <cstdint>
 #include <mutex>
 
 namespace microtome::control {
@@ -11,21 +9,14 @@ namespace microtome::control {
 class FairMutex {
  public:
   void lock() {
-    std::unique_lock lock(mutex_);
-    const std::uint64_t ticket = next_ticket_++;
-    turn_.wait(lock, [&] { return serving_ == ticket; });
+    const std::scoped_lock next_in_line(turnstile_);
+    mutex_.lock();
   }
-  void unlock() {
-    const std::scoped_lock lock(mutex_);
-    ++serving_;
-    turn_.notify_all();
-  }
+  void unlock() { mutex_.unlock(); }
 
  private:
+  std::mutex turnstile_;  // Held by the thread that gets `mutex_` next. An unlock so wakes only that one.
   std::mutex mutex_;
-  std::condition_variable turn_;
-  std::uint64_t next_ticket_ = 0;
-  std::uint64_t serving_ = 0;
 };
 
 }  // namespace microtome::control

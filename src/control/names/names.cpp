@@ -7,6 +7,7 @@
 #include "catalog/behind.h"
 #include "control/members/fitness.h"
 #include "control/names/commit_store.h"
+#include "control/names/name_batches.h"
 #include "control/names/rename.h"
 #include "control/names/witnesses.h"
 
@@ -17,6 +18,7 @@ constexpr Duration kMetaTime = 1s;  // For a new cluster to get its catalog.
 constexpr Duration kSyncTime = 5s;  // For metadata replicas to sync a commit record.
 constexpr Duration kSpareDelay =
     250ms;  // Before another node is asked to stand in for a slow metadata replica.
+constexpr Duration kBatchPace = 20ms;
 
 using catalog::behind_error;
 
@@ -166,7 +168,7 @@ Synced sync_commit(const Context& context, const ScanEntry& entry) {
   return {synced, newest, discarded, differing};
 }
 
-Result<> confirm_replicated(const Context& context, std::span<ScanRow> rows, bool vouched) {
+Result<std::vector<Inquiry>> ask_witnesses(const Context& context, std::span<const ScanRow> rows, bool vouched) {
   MT_TRY(context.discover_members());
   std::vector<Inquiry> inquiries;
   for (const ScanRow& row : rows)
@@ -175,6 +177,11 @@ Result<> confirm_replicated(const Context& context, std::span<ScanRow> rows, boo
   // A node that is silent now may have shown another reader that the catalog is behind.
   const auto partial = [](const Inquiry& one) { return !std::ranges::includes(one.answered, one.asked); };
   if (std::ranges::any_of(inquiries, partial)) MT_TRY(read_sound_meta(context));
+  return inquiries;
+}
+
+Result<> confirm_replicated(const Context& context, std::span<ScanRow> rows, bool vouched) {
+  const std::vector<Inquiry> inquiries = MT_TRY(ask_witnesses(context, rows, vouched));
   for (std::size_t k = 0; k < rows.size(); ++k) MT_TRY(settle(context, rows[k], inquiries[k]));
   return {};
 }
@@ -201,9 +208,53 @@ Result<> finish_rename(const Context& context, ScanRow& row) {
 }  // namespace
 
 Result<ScanRow> read_name(const Context& context, const std::string& name) {
+  if (context.name_batches != nullptr) return context.name_batches->read(name);
   ScanRow row = MT_TRY(read_replicated(context, name));
   MT_TRY(finish_rename(context, row));
   return row;
+}
+
+NameBatches::NameBatches(const Context& context)
+    : context_(context), batched_(context), batcher_(context.runtime, kBatchPace, [&context](std::span<const std::string> names) {
+        auto all = sight(context, names);
+        return all ? *std::move(all) : std::vector<Result<Sighting>>(names.size(), std::unexpected(all.error()));
+      }) {
+  batched_.name_batches = this;
+}
+
+// A name that has no row, or one that cannot be parsed, is left out as `not_found`.
+Result<std::vector<Result<NameBatches::Sighting>>> NameBatches::sight(const Context& context,
+                                                                      std::span<const std::string> names) {
+  std::vector<std::string> keys(names.size());
+  std::ranges::transform(names, keys.begin(), key::scan);
+  const std::vector<catalog::Entry> entries = MT_TRY(context.kv.read_keys(keys));
+  MT_TRY(check_entries(context.kv, entries));
+  if (context.view.last_heartbeat().catalog == CatalogState::behind) MT_TRY(read_sound_meta(context));
+  std::vector<ScanRow> rows;
+  std::vector<std::size_t> places;
+  for (std::size_t k = 0; k < names.size(); ++k) {
+    const auto entry = std::ranges::find(entries, keys[k], &catalog::Entry::key);
+    if (entry == entries.end()) continue;
+    auto row = parse_row<ScanEntry>(*entry);
+    if (!row) continue;
+    rows.emplace_back(*std::move(row)).value.commit.name = names[k];
+    places.push_back(k);
+  }
+  std::vector<Inquiry> inquiries = MT_TRY(ask_witnesses(context, rows, false));
+  std::vector<Result<Sighting>> sightings(names.size(), std::unexpected(Error{Code::not_found}));
+  for (std::size_t k = 0; k < rows.size(); ++k)
+    sightings[places[k]] = Sighting(std::move(rows[k]), std::move(inquiries[k]));
+  return sightings;
+}
+
+// Whatever one name needs beyond that is done on its caller's thread, and holds up no other.
+Result<ScanRow> NameBatches::read(const std::string& name) {
+  Result<Sighting> sighting = batcher_.get(name);
+  if (!sighting && sighting.error().code == Code::not_found) return read_name(context_, name);
+  auto [row, inquiry] = MT_TRY(std::move(sighting));
+  MT_TRY(settle(context_, row, inquiry));
+  MT_TRY(finish_rename(context_, row));
+  return std::move(row);
 }
 
 Result<ScanRow> read_name_after_meta(const Context& context, const std::string& name) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "control/kv/read_ahead.h"
 #include "control/names/commit_store.h"
 #include "control/names/names.h"
 #include "control/names/rename_log.h"
@@ -21,6 +22,7 @@ constexpr Duration kRevisitTime = 10min;  // A copy can land late, without any s
 constexpr Duration kRevisitSpread = 2min;
 constexpr Duration kRetryTime = 30s;
 constexpr std::size_t kNodesPerStep = 16;
+constexpr std::size_t kRecordsAtOnce = 16;  // A node syncs so many at a time.
 
 // Each node has a period of its own, so the lists reach the controller as a trickle and not all at once.
 Duration revisit_time(NodeId node) {
@@ -161,7 +163,11 @@ Duration OrphanScan::step() {
   if (!ready) return kTick;
   if (const LiveNodes nodes = due(); !nodes.empty()) (void)visit(nodes);  // A node that fails stays due.
   const Time start = context_.runtime.now();
-  while (!unsent_.empty() && context_.runtime.now() < start + kTick) send_records();
+  while (!unsent_.empty() && context_.runtime.now() < start + kTick) {
+    if (send_records()) continue;
+    unsent_.clear();
+    visits_.clear();
+  }
   if (!unsent_.empty()) return 0s;
   if (!suspects_.empty() && context_.runtime.now() >= next_judgement_) judge_suspects();
   return kTick;
@@ -186,27 +192,34 @@ void OrphanScan::judge_suspects() {
 }
 
 // Whatever fails here is found again by the next visit to that node, which is brought forward.
-void OrphanScan::send_records() {
-  const std::string subject = std::move(unsent_.extract(unsent_.begin()).value());
-  const std::string name = name_in(subject);
-  auto row = read_row<ScanEntry>(context_.kv, key::scan(name));
-  if (row && (!row->value.replicated || row->value.commit.renaming())) row = read_name(context_, name);
-  if (!row) {
-    unsent_.clear();
-    visits_.clear();
-    return;
-  }
-  const CommitRecord& commit = row->value.commit;
-  const auto* record = commit.stored(audit_.with([&](Mirror& mirror) { return mirror.scan(subject).id; }));
-  if (!commit.record && commit.version > 0 && subject == name)
-    tell_holders(context_, std::nullopt, row->value);
-  if (record == nullptr) return;
-  NodeSet nodes = holders_of(*record);
-  NodeSet failed;
-  std::erase_if(nodes, [&](NodeId node) { return !visits_[node].listed && failed.insert(node).second; });
-  failed.merge(send_record(context_, record->id(), commit, nodes, kSilence));
-  for (const NodeId node : failed)
+Result<> OrphanScan::send_records() {
+  std::vector<std::string> subjects;
+  std::vector<std::string> keys;
+  while (!unsent_.empty() && subjects.size() < kRecordsAtOnce)
+    keys.push_back(key::scan(name_in(subjects.emplace_back(std::move(unsent_.extract(unsent_.begin()).value())))));
+  ReadAhead ahead(context_);
+  MT_TRY(ahead.fetch(keys));
+  const auto view = context_.view.get();
+  const auto retry = [&](NodeId node) {
     visits_[node].next = std::min(visits_[node].next, context_.runtime.now() + kRetryTime);
+  };
+  auto calls = context_.calls();
+  for (const std::string& subject : subjects) {
+    const std::string name = name_in(subject);
+    ScanRow row = MT_TRY(read_row<ScanEntry>(ahead, key::scan(name)));
+    if (!row.value.replicated || row.value.commit.renaming()) row = MT_TRY(read_name(context_, name));
+    const CommitRecord& commit = row.value.commit;
+    const auto* record = commit.stored(audit_.with([&](Mirror& mirror) { return mirror.scan(subject).id; }));
+    if (!commit.record && commit.version > 0 && subject == name) tell_holders(context_, std::nullopt, row.value);
+    if (record == nullptr) continue;
+    const Json request{{"id", record->id()}, {"marker", commit}};
+    for (const NodeId node : holders_of(*record))
+      visits_[node].listed ? calls.start(view->peer(node), "records.put", request, kSilence) : retry(node);
+  }
+  while (const auto answer = calls.next()) {
+    if (!answer->fields) retry(answer->peer.id);
+  }
+  return {};
 }
 
 LiveNodes OrphanScan::due() {

@@ -49,7 +49,7 @@ class OrphanScan {
   using Held = std::map<NodeId, std::vector<HeldVersion>>;
 
   Json describe(const ByNode& found);
-  void send_records();
+  Result<> send_records();
   void judge_suspects();
   LiveNodes due();
   Result<> visit(const LiveNodes& nodes);

@@ -16,7 +16,7 @@ class JobQueue {
   // that change the catalog.
   enum class Pool : std::uint8_t { copying, freeing, bookkeeping };
 
-  static int workers(Pool pool) { return pool == Pool::copying ? 48 : 6; }
+  static int workers(Pool pool) { return pool == Pool::freeing ? 6 : 48; }
 
   // Replaces the waiting jobs. The most dangerous go first, though less so for each turn that they have used
   // up, and those that failed go last.

@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "control/names/names.h"
+#include "control/names/name_batches.h"
 #include "control/repair/grounds.h"
 #include "control/repair/planner.h"
 #include "control/repair/replica_audit.h"
@@ -19,7 +19,7 @@ class Jobs {
   // `term` is the controller's own row. Every write requires it unchanged, so a deposed controller changes
   // nothing.
   Jobs(const Context& context, ReplicaAudit& audit, Row<NodeId> term, const std::atomic<bool>& stopping)
-      : context_(context), audit_(audit), term_(std::move(term)), stopping_(stopping) {}
+      : names_(context), audit_(audit), term_(std::move(term)), stopping_(stopping) {}
 
   Result<> run(const ControllerJob& job);
   // Frees the oldest deleted versions on those of the nodes that are short of room. It starts on none after
@@ -68,7 +68,8 @@ class Jobs {
   NodeSet present(NodeSet nodes);
   [[nodiscard]] Change fenced() const { return Change().require(term_guard(term_)); }
 
-  const Context& context_;
+  NameBatches names_;
+  const Context& context_ = names_.context();
   ReplicaAudit& audit_;
   const Row<NodeId> term_;
   const std::atomic<bool>& stopping_;
