@@ -1,4 +1,5 @@
 // What keeps the fixed cost of a scan, a search and a node's start low.
+#include "control/kv/batcher.h"
 #include "control/kv/read_ahead.h"
 #include "control/repair/mirror.h"
 #include "replicas.h"
@@ -127,6 +128,54 @@ TEST(SmallScans, ASearchThatFindsNothingAsksOnlyTheController) {
     const auto heartbeats = 1 + ((stage.clock.now() - start) / 1s);
     EXPECT_LE(stage.world.counts["node.ping"], 4 * heartbeats);
     EXPECT_EQ(stage.world.counts["controller.search"], 20);
+  });
+}
+
+TEST(SmallScans, AreRepairedWithSharedReadsOfTheirWitnesses) {
+  play(8, [](Stage& stage) {
+    constexpr std::uint64_t kScans = 150;
+    stage.start_all();
+    for (std::uint64_t number = 0; number < kScans; ++number) stage.ingest(std::to_string(number));
+    stage.clock.sleep(10s);
+    stage.world.kill(7);
+    auto calls = stage.calls_during(60s);
+    EXPECT_EQ(stage.status().at("under_replicated"), 0);
+    EXPECT_GT(calls["version.fill"], kScans);
+    EXPECT_LT(calls["marker.ranks"], 7 * kScans) << "by itself, each move asks the seven nodes twice";
+  });
+}
+
+// An answer is its item and the time at which its batch began. Item 7 makes its batch slow.
+TEST(Batcher, AnswersEachCallerFromALaterBatchAndASlowOneHoldsUpNoOther) {
+  play(3, [](Stage& stage) {
+    using Answer = std::pair<int, Time>;
+    Process process(stage.clock);
+    int batches = 0;
+    control::Batcher<int, Answer> batcher(process, 20ms, [&](std::span<const int> items) {
+      ++batches;
+      std::vector<Answer> answers;
+      for (const int item : items) answers.emplace_back(item, process.now());
+      process.sleep(std::ranges::count(items, 7) > 0 ? 5s : 3ms);
+      return answers;
+    });
+    const Time start = process.now();
+    for (int turn = 0; turn < 10; ++turn) batcher.get(0);
+    EXPECT_LT(process.now() - start, 40ms) << "a lone caller waits for no company";
+
+    int held_up = 0;
+    std::vector<std::unique_ptr<Thread>> callers;
+    for (int item = batches = 0; item < 200; ++item, process.sleep(1ms)) {
+      callers.push_back(process.spawn([&, item] {
+        const Time asked = process.now();
+        const auto [answered, began] = batcher.get(item);
+        EXPECT_EQ(answered, item);
+        EXPECT_GE(began, asked);
+        held_up += process.now() - asked > 30ms ? 1 : 0;
+      }));
+    }
+    callers.clear();
+    EXPECT_LT(batches, 20);
+    EXPECT_LT(held_up, 25);
   });
 }
 

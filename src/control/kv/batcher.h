@@ -19,7 +19,8 @@ class Batcher {
   // It returns one answer for each item, and runs on a caller's thread.
   using Work = std::function<std::vector<Answer>(std::span<const Item>)>;
 
-  Batcher(Runtime& runtime, Duration pace, Work work) : runtime_(runtime), pace_(pace), work_(std::move(work)) {}
+  Batcher(Runtime& runtime, Duration pace, Work work)
+      : runtime_(runtime), pace_(pace), work_(std::move(work)) {}
 
   // The answer of a batch that began after this call.
   Answer get(Item item) {

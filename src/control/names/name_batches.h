@@ -21,7 +21,8 @@ class NameBatches {
   // A row, and what its witnesses said after it had been read.
   using Sighting = std::pair<ScanRow, Inquiry>;
 
-  static Result<std::vector<Result<Sighting>>> sight(const Context& context, std::span<const std::string> names);
+  static Result<std::vector<Result<Sighting>>> sight(const Context& context,
+                                                     std::span<const std::string> names);
 
   const Context& context_;
   Context batched_;

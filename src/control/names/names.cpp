@@ -168,7 +168,8 @@ Synced sync_commit(const Context& context, const ScanEntry& entry) {
   return {synced, newest, discarded, differing};
 }
 
-Result<std::vector<Inquiry>> ask_witnesses(const Context& context, std::span<const ScanRow> rows, bool vouched) {
+Result<std::vector<Inquiry>> ask_witnesses(const Context& context, std::span<const ScanRow> rows,
+                                           bool vouched) {
   MT_TRY(context.discover_members());
   std::vector<Inquiry> inquiries;
   for (const ScanRow& row : rows)
@@ -215,9 +216,12 @@ Result<ScanRow> read_name(const Context& context, const std::string& name) {
 }
 
 NameBatches::NameBatches(const Context& context)
-    : context_(context), batched_(context), batcher_(context.runtime, kBatchPace, [&context](std::span<const std::string> names) {
+    : context_(context),
+      batched_(context),
+      batcher_(context.runtime, kBatchPace, [&context](std::span<const std::string> names) {
         auto all = sight(context, names);
-        return all ? *std::move(all) : std::vector<Result<Sighting>>(names.size(), std::unexpected(all.error()));
+        return all ? *std::move(all)
+                   : std::vector<Result<Sighting>>(names.size(), std::unexpected(all.error()));
       }) {
   batched_.name_batches = this;
 }

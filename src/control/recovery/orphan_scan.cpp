@@ -196,7 +196,8 @@ Result<> OrphanScan::send_records() {
   std::vector<std::string> subjects;
   std::vector<std::string> keys;
   while (!unsent_.empty() && subjects.size() < kRecordsAtOnce)
-    keys.push_back(key::scan(name_in(subjects.emplace_back(std::move(unsent_.extract(unsent_.begin()).value())))));
+    keys.push_back(
+        key::scan(name_in(subjects.emplace_back(std::move(unsent_.extract(unsent_.begin()).value())))));
   ReadAhead ahead(context_);
   MT_TRY(ahead.fetch(keys));
   const auto view = context_.view.get();
@@ -210,7 +211,8 @@ Result<> OrphanScan::send_records() {
     if (!row.value.replicated || row.value.commit.renaming()) row = MT_TRY(read_name(context_, name));
     const CommitRecord& commit = row.value.commit;
     const auto* record = commit.stored(audit_.with([&](Mirror& mirror) { return mirror.scan(subject).id; }));
-    if (!commit.record && commit.version > 0 && subject == name) tell_holders(context_, std::nullopt, row.value);
+    if (!commit.record && commit.version > 0 && subject == name)
+      tell_holders(context_, std::nullopt, row.value);
     if (record == nullptr) continue;
     const Json request{{"id", record->id()}, {"marker", commit}};
     for (const NodeId node : holders_of(*record))

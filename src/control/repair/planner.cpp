@@ -88,7 +88,8 @@ bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Co
   const bool marking = !scan.deleted_stamp_ms && needs_replicating(name, scan);
   const bool placing = scan.layout && needs_placing(scan);
   // A move ends by replicating the commit record, so these jobs go last, and are mostly not needed by then.
-  if (marking) jobs.push_back({ControllerJob::Kind::replicate, name, !scan.replicated ? 2 : placing ? 0.9 : 1});
+  if (marking)
+    jobs.push_back({ControllerJob::Kind::replicate, name, !scan.replicated ? 2 : placing ? 0.9 : 1});
   if (!scan.layout) return marking;
   const std::uint64_t findings = mirror_.findings(scan);
   const std::uint64_t circumstances = mix64(outlook_ + findings);
