@@ -476,6 +476,7 @@ bool shown_after_a_removal_without_numbers(bool with_abandoned_ingest) {
   bool shown = false;
   play(kSeeds, [&](Stage& stage) {
     remove_and_go_back(stage, true);
+    stage.clock.sleep(2s);  // Until the new stamp is replicated, any commit record would overturn it.
     for (auto& [name, text] : stage.world.machines[2].disks.records) {
       control::CommitRecord commit = Json::parse(text);
       commit.ended_as.clear();
