@@ -102,6 +102,8 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [A disk that hangs](hung-disks.md)
 - [Whose disk it is, and what a failure proves](whose-disk.md)
 - [What many small scans cost a node](many-small-scans.md)
+- [Repairing small scans in batches](repairing-in-batches.md)
+- [The odds of loss, from the real placement](odds-of-loss.md)
 - [Narrow scans, and a small scan's fixed cost](narrow-scans.md)
 - [Starting many nodes, and a node with many scans](starting-many.md)
 - [Records without an index](records-without-an-index.md)

@@ -16,3 +16,7 @@ find_package(CLI11 REQUIRED)
 add_executable(repair_at_scale ${PROJECT_SOURCE_DIR}/benchmarks/control/repair_at_scale.cpp)
 set_target_properties(repair_at_scale PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
 target_link_libraries(repair_at_scale PRIVATE mt_simulation CLI11::CLI11)
+
+add_executable(odds_of_loss ${PROJECT_SOURCE_DIR}/benchmarks/control/odds_of_loss.cpp)
+set_target_properties(odds_of_loss PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
+target_link_libraries(odds_of_loss PRIVATE mt_catalog mt_store CLI11::CLI11)
