@@ -42,6 +42,8 @@ struct Commons {
   Turns copies{cluster.lanes(Weight::heavy).size() * Cluster::kWindowBytes / 2, 3};
   Turns measurements{8, 1};  // Each has a thread of the next pool.
   Pool measurers{8};
+  Turns renderings{16, 1};  // Likewise.
+  Pool renderers{16};
   Pool lookouts{8};
   Pool rebuilders{4};  // Of the lost extents of downloads.
   Reach reach{*cluster.lanes(Weight::light).front().engine, cluster.seeds()};

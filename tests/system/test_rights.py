@@ -105,6 +105,7 @@ ROUTES = {
     "/v1/scans/{name}/levels": ("reader", ""),
     "/v1/scans/{name}/link": ("reader", ""),
     "/v1/scans/{name}/present": ("lister", ""),
+    "/v1/scans/{name}/render": ("reader", "viewport=8,8"),
     "/v1/scans/{name}/slice": ("reader", "normal=0,0,1"),
     "/v1/scans/{name}/stats": ("reader", ""),
     "/v1/scans/{name}/voxels": ("reader", "version=1&size=1,1,1"),
