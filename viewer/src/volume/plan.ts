@@ -1,0 +1,60 @@
+// From a view to the request for its 3-D picture.
+
+import type { Point } from "../shot";
+import type { Space } from "../space";
+import { scale, type Vec } from "../vector";
+import { normalOf, pitchOf, type Basis, type View, type Volume } from "../view";
+import { clipBox } from "./camera";
+import { curveText } from "./look";
+import type { RenderRequest } from "./render";
+
+/** A picture and where it lies. Annotations are drawn from the plan on screen, so they match its pixels. */
+export interface Plan extends Basis {
+  key: string;
+  space: Space;
+  volume: Volume;
+  size: Point;
+  middle: Vec;
+  pitch: number; // World units in a CSS pixel.
+  stretched: boolean;
+  exact: RenderRequest;
+  moving: RenderRequest;
+}
+
+// The longer side of a picture, in pixels. The gateway halves that of a moving one.
+const MOST_AT_REST = 2560;
+const MOST_MOVING = 1280;
+
+export function planVolume(view: View, volume: Volume, space: Space, size: Point, density: number): Plan {
+  const { camera, preset, curve } = volume;
+  const pitch = pitchOf(camera, space, size);
+  const longer = Math.max(...size);
+  const request = (perPixel: number, coarse: boolean): RenderRequest => ({
+    version: space.scan.version,
+    preset,
+    ...(curve && { curve: curveText(curve) }),
+    from: scale(normalOf(camera), -1),
+    up: scale(camera.down, -1),
+    viewport: [Math.ceil(size[0] * perPixel), Math.ceil(size[1] * perPixel)],
+    centre: space.toVoxel(camera.centre),
+    pixel: pitch / perPixel,
+    ...clipBox(volume, space.scan),
+    time: view.time,
+    channel: view.channel,
+    coarse,
+  });
+  const exact = request(Math.min(density, MOST_AT_REST / longer), false);
+  return {
+    key: JSON.stringify(exact),
+    space,
+    volume: structuredClone(volume),
+    size,
+    right: camera.right,
+    down: camera.down,
+    middle: camera.centre,
+    pitch,
+    stretched: density * longer > MOST_AT_REST,
+    exact,
+    moving: request(Math.min(density, MOST_MOVING / longer), true),
+  };
+}
