@@ -125,20 +125,21 @@ export class Refusal extends Error {
   }
 }
 
-const unreachable = (): Promise<never> => Promise.reject(new Error(UNREACHABLE));
+export const unreachable = (): Promise<never> => Promise.reject(new Error(UNREACHABLE));
 
 /** The answer, which must be of the media type `kind`. */
-async function call(
+export async function call(
   token: string,
   path: string,
   form: URLSearchParams | null,
   kind: string,
+  signal = AbortSignal.timeout(15_000),
 ): Promise<Response> {
   const response = await fetch(path, {
     method: form ? "POST" : "GET",
     headers: { Authorization: `Bearer ${token}` },
     body: form,
-    signal: AbortSignal.timeout(15_000),
+    signal,
   }).catch(unreachable);
   if (!response.headers.get("Content-Type")?.startsWith(response.ok ? kind : "application/json"))
     throw new Error(`${UNREACHABLE} (status ${response.status})`);
@@ -152,7 +153,10 @@ async function ask<T>(token: string, path: string, form: URLSearchParams | null 
   return (await (await call(token, path, form, "application/json")).json().catch(unreachable)) as T;
 }
 
-const pathOf = (name: string): string => `v1/scans/${encodeURIComponent(name)}`;
+export const pathOf = (name: string): string => `v1/scans/${encodeURIComponent(name)}`;
+
+export const formOf = (fields: object): URLSearchParams =>
+  new URLSearchParams(Object.entries(fields).map(([key, value]) => [key, String(value)]));
 
 export function describeScan(token: string, name: string): Promise<Scan> {
   return ask(token, pathOf(name));
@@ -161,8 +165,7 @@ export function describeScan(token: string, name: string): Promise<Scan> {
 /** The bare pixels of one slice of exactly this version, outside the stream. */
 export async function readSlice(token: string, scan: Scan, request: object): Promise<ArrayBuffer> {
   const accept = "application/octet-stream";
-  const fields = Object.entries({ ...request, version: scan.version, accept });
-  const form = new URLSearchParams(fields.map(([key, value]) => [key, String(value)]));
+  const form = formOf({ ...request, version: scan.version, accept });
   const response = await call(token, `${pathOf(scan.name)}/slice`, form, accept);
   return response.arrayBuffer().catch(unreachable);
 }

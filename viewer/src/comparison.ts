@@ -10,6 +10,7 @@ import type { Scans } from "./scans";
 import { scale, subtract, type Vec } from "./vector";
 import { marksOf, type Open, type View } from "./view";
 import { Viewer, type ViewerEvents } from "./viewer";
+import { VolumeInput } from "./volume/input";
 
 /** The reader's word on how the two line up. It holds only for the versions at which they looked. */
 interface Match {
@@ -126,6 +127,7 @@ export class Comparison {
   private makeViewer(prefix: string): Viewer {
     const viewer = new Viewer(this.scans, make("div", "side"), prefix, this.events);
     listenToPointer(viewer);
+    new VolumeInput(viewer);
     for (const type of ["pointerdown", "wheel"])
       viewer.element.addEventListener(type, () => this.focus(viewer), { capture: true, passive: true });
     return viewer;

@@ -24,6 +24,7 @@ import {
   type View,
 } from "./view";
 import type { Viewer } from "./viewer";
+import { initialVolume, orbit } from "./volume/camera";
 
 type Action = (view: View, space: Space, pane: Pane) => unknown;
 
@@ -54,6 +55,7 @@ const BUTTON_KEYS: Record<string, string> = {
   l: "together",
   u: "other-scan",
   x: "crosshair",
+  y: "show-volume",
   f: "enlarge",
   r: "reset",
   s: "save",
@@ -79,6 +81,8 @@ const WINDOW_KEYS: Record<string, (window: DisplayWindow, sign: number) => Displ
   e: ({ centre, width }, sign) => ({ centre: centre + (sign * width) / 20, width }),
 };
 const FIELD_KEYS: Record<string, string> = { "/": "search", b: "width" };
+const TURN_KEYS: Record<string, number> = { ",": -1, ".": 1 };
+const RADIANS_PER_KEY = Math.PI / 36;
 const PAN_PIXELS = 40;
 const OPACITIES = [0.4, 0.8]; // A key goes round these, and none.
 const ZOOM_KEYS: Record<string, number> = { "+": 1.25, "=": 1.25, "-": 0.8 };
@@ -94,10 +98,15 @@ function typeIn(input: HTMLInputElement): void {
   input.select();
 }
 
-function savePng(space: Space, pane: Pane, href: string): void {
-  const version = String(pane.shown?.picture.version ?? space.scan.version);
-  const time = timePoints(space.scan) > 1 ? `-t${(pane.shown?.shot.qualities[0].time ?? 0) + 1}` : "";
-  const download = `${space.scan.name}-v${version}-${pane.name}${time}.png`;
+function savePng(viewer: Viewer, { scan }: Space, pane: Pane): void {
+  const { inVolume, volume } = viewer;
+  const version = String(pane.shown?.picture.version ?? scan.version);
+  const { time = 0 } = (inVolume ? volume.plan?.exact : pane.shown?.shot.qualities[0]) ?? {};
+  const which = (inVolume ? "3d" : pane.name) + (timePoints(scan) > 1 ? `-t${time + 1}` : "");
+  const [download, href] = [
+    `${scan.name}-v${version}-${which}.png`,
+    viewer.snapshot(inVolume ? volume : pane),
+  ];
   Object.assign(document.createElement("a"), { download, href }).click();
 }
 
@@ -109,8 +118,22 @@ function removeRuler(view: View, panes: Pane[]): void {
   view.rulers = view.rulers.filter((ruler) => ruler !== seen[0]);
 }
 
+/** The keys that step through slices, or turn the curved pane, turn the 3-D one. */
+function volumeAction(key: string, shifted: boolean, { open, volume }: Viewer): Action | null {
+  const camera = open?.view.volume?.camera;
+  const [towards, factor] = [shifted && PAN_KEYS[key], ZOOM_KEYS[key]];
+  const [across, up] = [TURN_KEYS[key] ?? 0, SCRUB_KEYS[key] ?? 0];
+  const far = PAN_PIXELS * (volume.plan?.pitch ?? 0);
+  if (!camera) return null;
+  if (towards) return () => pan(camera, towards[0] * far, towards[1] * far);
+  if (factor) return (view) => zoomAbout(camera, view.cursor, factor);
+  return across || up ? () => orbit(camera, across * RADIANS_PER_KEY, -up * RADIANS_PER_KEY) : null;
+}
+
 function keyAction(key: string, shifted: boolean, viewer: Viewer): Action | null {
   const [towards, turns] = [shifted && PAN_KEYS[key], PANE_KEYS[key]];
+  const inVolume = viewer.inVolume && volumeAction(key, shifted, viewer);
+  if (inVolume) return inVolume;
   if (towards) {
     return (view, _, { name, wanted }) => {
       const far = PAN_PIXELS * (wanted?.pitch ?? 0);
@@ -188,14 +211,16 @@ export class Controls {
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
     this.on("reset", "click", (view, space) => {
       const { only, rulers, path, chosen, labels, labelsVersion } = view;
-      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels, labelsVersion });
+      const volume = view.volume && initialVolume(space);
+      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels, labelsVersion, volume });
     });
     this.on("as-stored", "click", (view, space) => {
       alignWithStack(view, space);
+      view.volume = null;
       view.only &&= "oblique";
       this.viewer.active = this.viewer.panes.find(({ name }) => name === "oblique");
     });
-    this.on("save", "click", (_, space, pane) => savePng(space, pane, this.viewer.snapshot(pane)));
+    this.on("save", "click", (_, space, pane) => savePng(this.viewer, space, pane));
     this.on("copy-link", "click", this.copyLink.bind(this));
     find("show-help", HTMLButtonElement).onclick = () => find("help", HTMLDialogElement).showModal();
     document.addEventListener("keydown", this.onKey.bind(this));
@@ -205,7 +230,7 @@ export class Controls {
     for (const menu of [
       this.preset,
       this.slab,
-      ...["channel", "colour-map"].map((id) => find(id, HTMLSelectElement)),
+      ...["channel", "colour-map", "volume-preset"].map((id) => find(id, HTMLSelectElement)),
     ]) {
       // A choice by keyboard may take several keys, so the menu keeps them until Escape or a sideways arrow.
       let keyed = false;

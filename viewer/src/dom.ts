@@ -36,6 +36,10 @@ export function context2d(canvas: HTMLCanvasElement, alpha = false): CanvasRende
   return context;
 }
 
+export function resize(canvas: HTMLCanvasElement, width: number, height: number): void {
+  if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
+}
+
 const TOAST_MS = 4000;
 let toastTimer = 0;
 

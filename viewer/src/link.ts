@@ -18,9 +18,13 @@ import {
   slabModes,
   squared,
   turnRoundPath,
+  type Camera,
   type PaneName,
   type View,
+  type Volume,
 } from "./view";
+import { canRender, cut, initialVolume } from "./volume/camera";
+import { PRESETS, curveText, parseCurve } from "./volume/look";
 
 const FLAGS = ["invert", "smooth", "crosshair", "fullResolution"] as const;
 
@@ -57,6 +61,14 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
     link.set("opacity", join(view.opacity));
     if (view.heat) link.set("heat", join(...view.heat));
     if (view.colourMap) link.set("colours", view.colourMap);
+  }
+  if (view.volume) {
+    const { camera, preset, curve, cuts } = view.volume;
+    link.set("volume", preset);
+    link.set("volume_view", join(...camera.centre, camera.zoom));
+    link.set("volume_plane", join(...camera.right, ...camera.down));
+    if (curve) link.set("curve", curveText(curve));
+    if (cuts.some(Boolean)) link.set("cuts", join(...cuts));
   }
   if (view.time > 0) link.set("time", join(view.time));
   if (channelCount(scan) > 1) {
@@ -102,6 +114,30 @@ function applyFrames(link: URLSearchParams, view: View, scan: Scan): void {
   chooseChannel(view, scan, chosen);
 }
 
+function applyPlace(text: string | null, camera: Camera): void {
+  const place = numbers(text, 4);
+  if (place) [camera.centre, camera.zoom] = [vectorAt(place, 0), clamp(place[3] ?? 1, MIN_ZOOM, MAX_ZOOM)];
+}
+
+function applyPlane(text: string | null, camera: Camera): void {
+  const plane = numbers(text, 6) ?? [];
+  const given = { right: vectorAt(plane, 0), down: vectorAt(plane, 3) };
+  const basis = squared(given.right, given.down);
+  // Squaring a plane that is square already would change its last digits.
+  const error = length(subtract(basis.right, given.right)) + length(subtract(basis.down, given.down));
+  if (Number.isFinite(error)) Object.assign(camera, error < SQUARE_WITHIN ? given : basis);
+}
+
+function volumeOf(link: URLSearchParams, space: Space): Volume | null {
+  const preset = PRESETS.find((each) => each === link.get("volume"));
+  if (!preset || !canRender(space.scan)) return null;
+  const volume = { ...initialVolume(space), preset, curve: parseCurve(link.get("curve")) };
+  applyPlace(link.get("volume_view"), volume.camera);
+  applyPlane(link.get("volume_plane"), volume.camera);
+  numbers(link.get("cuts"), 6)?.forEach((voxels, face) => cut(volume, space.scan, face, voxels));
+  return volume;
+}
+
 /** Changes `view` to what the link says. Parts that are missing or malformed stay as they are. */
 function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   applyFrames(link, view, scan);
@@ -109,18 +145,8 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   if (at) view.cursor = vectorAt(at, 0);
   const [centre = 0, width = 0] = numbers(link.get("window"), 2) ?? [];
   if (width > 0) view.window = { centre, width };
-  for (const pane of ALL_PANES) {
-    const camera = numbers(link.get(pane), 4);
-    if (!camera) continue;
-    view.cameras[pane].centre = vectorAt(camera, 0);
-    view.cameras[pane].zoom = clamp(camera[3] ?? 1, MIN_ZOOM, MAX_ZOOM);
-  }
-  const plane = numbers(link.get("plane"), 6) ?? [];
-  const given = { right: vectorAt(plane, 0), down: vectorAt(plane, 3) };
-  const basis = squared(given.right, given.down);
-  // Squaring a plane that is square already would change its last digits.
-  const error = length(subtract(basis.right, given.right)) + length(subtract(basis.down, given.down));
-  if (Number.isFinite(error)) Object.assign(view.cameras.oblique, error < SQUARE_WITHIN ? given : basis);
+  for (const pane of ALL_PANES) applyPlace(link.get(pane), view.cameras[pane]);
+  applyPlane(link.get("plane"), view.cameras.oblique);
   const flags = link.get("flags")?.split(",");
   if (flags) for (const flag of FLAGS) view[flag] = flags.includes(flag);
   view.slab = slabModes(scan).find((mode) => mode === link.get("slab")) ?? "none";
@@ -148,6 +174,7 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
 export function followLink(link: URLSearchParams, space: Space): { view: View; notice: string } {
   const view = initialView(space);
   applyLink(link, view, space.scan);
+  view.volume = volumeOf(link, space);
   const { version } = space.scan;
   const refused = link.has("path") && view.path.length === 0;
   const plain = refused

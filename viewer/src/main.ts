@@ -16,6 +16,7 @@ import { Scans } from "./scans";
 import { drawStatus } from "./status";
 import { Studies } from "./studies";
 import { sentence } from "./text";
+import { VolumeTools } from "./volume/tools";
 
 const SAVE_LINK_MS = 500; // Browsers limit how often a page may change its address.
 const MIN_LIFE_MS = 2000; // While gateways of two releases take turns, a page may have to reload again.
@@ -45,6 +46,7 @@ const comparison: Comparison = new Comparison(
       controls.refresh();
       frameTools.refresh();
       fusionTools.refresh();
+      volumeTools.refresh();
       comparison.refresh();
       presenting.refresh();
       following.refresh();
@@ -84,6 +86,7 @@ const studies = new Studies(login.lister, scans, rows, openBeside, (fusion) =>
 const controls = new Controls(comparison, saveLink);
 const frameTools = new FrameTools(comparison);
 const fusionTools = new FusionTools(comparison);
+const volumeTools = new VolumeTools(comparison);
 const elsewhere = new Elsewhere(login, () => comparison.focused.open?.space.scan);
 const presenting = new Presenting(login, comparison);
 const following = new Following(comparison.first);

@@ -11,7 +11,7 @@ import { cssColour, heatRange } from "./palette";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { whose, type Kinship } from "./patients";
 import { stroke, type Pen } from "./pen";
-import { lastInPane, rightOf, shows, toPane, type Point, type Shot } from "./shot";
+import { lastInPane, rightOf, shows, toPane, type Placed, type Point, type Shot } from "./shot";
 import { isPet, suvFactor } from "./suv";
 import { distance, nameText, rangeText, short, windowText } from "./text";
 import { AXES, along, clamp, cross, dot, largest, length, scale, subtract, unit, type Vec } from "./vector";
@@ -41,7 +41,7 @@ const VOXEL_PLANES = { axial: "XY", coronal: "XZ", sagittal: "YZ", oblique: "OBL
 const SLAB_NAMES = { max: "MIP", min: "MinIP", mean: "Mean" };
 const ACROSS = ["sagittal", "coronal", "axial"] as const; // The plane across each world axis.
 const TEXT = "#c9d4df";
-const AMBER = "#ffc14d";
+export const AMBER = "#ffc14d";
 const RED = "#ff6b6b";
 const EDGE = 12;
 const LINE = 17;
@@ -49,6 +49,8 @@ const FULL_SIZE_ROOM = [340, 280] as const; // A smaller pane has smaller captio
 const LEAST_SCALE = 0.65;
 const WARNING_LINES = 4;
 const LETTER_ROOM = 44; // The crosshair stops short of the orientation letters.
+
+type Framed = Placed & Pick<Shot, "line">;
 
 interface TextStyle {
   align?: "left" | "center" | "right";
@@ -98,7 +100,7 @@ function drawCrosshair(pen: Pen, pane: PaneName, shot: Shot, view: View): void {
   for (const other of PANES) {
     const facing = normalOf(view.cameras[other]);
     const line = cross(normal, facing);
-    if (other === pane || length(line) < 1e-3) continue;
+    if (other === pane || (other === "oblique" && view.volume) || length(line) < 1e-3) continue;
     const gap = dot(subtract(planePoint(view, shot.space, other), cursor), facing);
     const [x, y] = toPane(shot, along(cursor, cross(line, normal), gap / dot(line, line)));
     const reach = Math.hypot(x, y) + Math.hypot(...shot.size);
@@ -130,7 +132,7 @@ function drawRuler(pen: Pen, shot: Shot, ends: [Vec, Vec]): void {
   if (end) write(pen, label, [end[0] + 9, end[1] - 10], { colour: "#7dfbe0", size: 13, bold: true });
 }
 
-function drawScaleBar(pen: Pen, shot: Shot): void {
+function drawScaleBar(pen: Pen, shot: Placed): void {
   const most = Math.min(160, shot.size[0] / 4) * shot.pitch;
   const decade = 10 ** Math.floor(Math.log10(most));
   const amount = decade * ([5, 2].find((factor) => factor * decade <= most) ?? 1);
@@ -148,7 +150,7 @@ function drawScaleBar(pen: Pen, shot: Shot): void {
 }
 
 /** The colours of an overlay of values, above the scale bar. Returns what it has written. */
-function drawLegend(pen: Pen, { size }: Shot, { labels, greys }: Picture): string[] {
+function drawLegend(pen: Pen, { size }: Placed, { labels, greys }: Picture): string[] {
   if (!labels || labels.scan.labels) return [];
   const { scan } = labels;
   const shades = shadesOf(colourMapOf(scan, greys.colourMap));
@@ -169,7 +171,7 @@ function drawLegend(pen: Pen, { size }: Shot, { labels, greys }: Picture): strin
 }
 
 /** A reformat's directions change from row to row, so its letters are those of the row that they stand in. */
-function drawLetters(pen: Pen, shot: Shot): void {
+function drawLetters(pen: Pen, shot: Framed): void {
   const { space, down } = shot;
   const [width, height] = shot.size;
   const right = rightOf(shot);
@@ -182,7 +184,7 @@ function drawLetters(pen: Pen, shot: Shot): void {
 }
 
 /** A line of a corner. Amber ones warn that the picture is not what it may be taken for. */
-type Caption = [text: string, style?: TextStyle];
+export type Caption = [text: string, style?: TextStyle];
 
 /** A corner ends before the orientation letters, but always has room for a checksum. */
 const cornerWidth = ([width]: Point): number => Math.max(width / 2 - 32, 80);
@@ -234,8 +236,8 @@ function planeCaptions(
 /** What the pane is of. It must end above the orientation letter, and warnings and names have first claim on the room. */
 function scanCaptions(
   pen: Pen,
-  { space: { scan, oriented }, size }: Shot,
-  { labels }: Picture,
+  { space: { scan, oriented }, size }: Placed,
+  labels: Picture["labels"],
   { caution, company }: Remarks,
 ): Caption[] {
   const width = cornerWidth(size);
@@ -323,32 +325,28 @@ export function drawAnnotations(
   if (view.crosshair && shot.line) drawLevel(pen, shot, shot.line.toPlane(view.cursor));
   else if (view.crosshair) drawCrosshair(pen, pane, shot, view);
   drawPath(pen, shot, view);
-  const share = clamp(
-    Math.min(shot.size[0] / FULL_SIZE_ROOM[0], shot.size[1] / FULL_SIZE_ROOM[1]),
-    LEAST_SCALE,
-    1,
-  );
-  pen.save();
-  pen.scale(share, share);
-  const roomy: Shot = {
-    ...shot,
-    size: [shot.size[0] / share, shot.size[1] / share],
-    pitch: shot.pitch * share,
+  const corners = {
+    plane: planeCaptions(pane, shot, picture, view),
+    display: displayCaptions(shot, picture),
   };
-  const written = drawCaptions(pen, pane, roomy, picture, view, remarks);
-  pen.restore();
+  const written = drawCaptions(pen, shot, corners, picture, remarks);
   for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);
   return written;
 }
 
-function drawCaptions(
+/** Draws the letters, the scale and the four corners, and returns the corners' text. */
+export function drawCaptions(
   pen: Pen,
-  pane: PaneName,
-  shot: Shot,
-  picture: Picture,
-  view: View,
+  whole: Framed,
+  { plane, display }: Record<"plane" | "display", Caption[]>,
+  picture: Picture | null,
   remarks: Remarks,
 ): string[] {
+  const { size, pitch } = whole;
+  const share = clamp(Math.min(size[0] / FULL_SIZE_ROOM[0], size[1] / FULL_SIZE_ROOM[1]), LEAST_SCALE, 1);
+  const shot: Framed = { ...whole, size: [size[0] / share, size[1] / share], pitch: pitch * share };
+  pen.save();
+  pen.scale(share, share);
   drawLetters(pen, shot);
   drawScaleBar(pen, shot);
   const [width, height] = shot.size;
@@ -361,12 +359,13 @@ function drawCaptions(
     for (const [i, [text, style]] of lines.entries())
       write(pen, text, [x, y + LINE * i], { ...common, ...style });
   };
-  const [plane, display] = [planeCaptions(pane, shot, picture, view), displayCaptions(shot, picture)];
-  const [scan, below] = [scanCaptions(pen, shot, picture, remarks), wrapped(display)];
+  const [scan, below] = [scanCaptions(pen, shot, picture?.labels ?? null, remarks), wrapped(display)];
   corner(wrapped(plane), [EDGE, top]);
   corner(scan, [width - EDGE, top], { align: "right" });
   corner(below, [EDGE, height - top - LINE * (below.length - 1)]);
-  return [...drawLegend(pen, shot, picture), ...[...plane, ...scan, ...display].map(([text]) => text)];
+  const legend = picture ? drawLegend(pen, shot, picture) : [];
+  pen.restore();
+  return [...legend, ...[...plane, ...scan, ...display].map(([text]) => text)];
 }
 
 /** Dims and frames the whole pane, so that it cannot be taken for a current image. */

@@ -1,7 +1,7 @@
 // One of the four planes, or the curved reformat. It holds one picture, and knows whether that is still the one wanted.
 
 import type { AnyRequest, Failure } from "./api";
-import { context2d, make } from "./dom";
+import { context2d, make, resize } from "./dom";
 import { CURVED_PANE, type Greys, type Picture } from "./messages";
 import { EXACT } from "./quality";
 import { drawAnnotations, drawWarning, type Remarks, type Warning } from "./overlay";
@@ -34,7 +34,7 @@ export interface Standing extends Remarks {
   confirmed: boolean; // As Probe.confirmed.
 }
 
-const UNCONFIRMED: Warning = {
+export const UNCONFIRMED: Warning = {
   state: "stale",
   title: "Not confirmed",
   detail: "The cluster is not answering, so this scan may have been changed or replaced.",
@@ -46,6 +46,13 @@ const PASSING_FAILURES: Record<string, string> = {
   unavailable: "The scan cannot be reached.",
   overloaded: "The service is busy.",
 };
+
+export function failureWarning(failure: Failure, pictured: boolean): Warning {
+  const warning = { state: "failed", title: pictured ? "Not current" : "No image" } as const;
+  const plain = PASSING_FAILURES[failure.error];
+  if (!plain) return { ...warning, detail: sentence(failure) };
+  return { ...warning, detail: `${plain} The viewer keeps trying.`, cause: sentence(failure) };
+}
 
 export class Pane {
   readonly canvas = make("canvas", "");
@@ -236,12 +243,7 @@ export class Pane {
   }
 
   private warning(failure: Failure | null): Warning | null {
-    if (failure) {
-      const warning = { state: "failed", title: this.shown ? "Not current" : "No image" } as const;
-      const plain = PASSING_FAILURES[failure.error];
-      if (!plain) return { ...warning, detail: sentence(failure) };
-      return { ...warning, detail: `${plain} The viewer keeps trying.`, cause: sentence(failure) };
-    }
+    if (failure) return failureWarning(failure, this.shown !== null);
     const waiting = !this.shown && this.source.started;
     const sinceMs = waiting ? this.emptiedMs : (this.asked[0]?.inputMs ?? Infinity);
     if (performance.now() - sinceMs < STALE_AFTER_MS) return null;
@@ -338,7 +340,3 @@ export function greysOf({ window, invert, opacity, heat, colourMap, channel, ink
 
 export const sameGreys = (a: Greys, b: Greys): boolean =>
   JSON.stringify(greysOf(a)) === JSON.stringify(greysOf(b));
-
-function resize(canvas: HTMLCanvasElement, width: number, height: number): void {
-  if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
-}

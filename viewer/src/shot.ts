@@ -22,14 +22,18 @@ import { normalOf, pitchOf, planePoint, type Basis, type PaneName, type View } f
 /** CSS pixels from a pane's top left corner. */
 export type Point = readonly [number, number];
 
-/** A slice and where it lies. Annotations are drawn from the shot on screen, so they match its pixels. */
-export interface Shot extends Basis, Plan {
+/** Where a picture lies in the world. */
+export interface Placed extends Basis {
   space: Space;
   size: Point;
-  line: Centreline | null; // Of the curved pane. Any other's plane is in the world's own coordinates.
-  angle: number;
   middle: Vec; // The point of the plane in the middle of the pane.
   pitch: number; // World units in a CSS pixel.
+}
+
+/** A slice and where it lies. Annotations are drawn from the shot on screen, so they match its pixels. */
+export interface Shot extends Placed, Plan {
+  line: Centreline | null; // Of the curved pane. Any other's plane is in the world's own coordinates.
+  angle: number;
   zoom: number;
   slab: SlabMode;
   thickness: number;
@@ -209,7 +213,7 @@ export function placePixels(shot: Shot, request: AnyRequest): [Point, Point, Poi
 }
 
 /** The world's direction towards the right of the pane, in its middle row. */
-export function rightOf({ line, right, middle }: Shot): Vec {
+export function rightOf({ line, right, middle }: Placed & Pick<Shot, "line">): Vec {
   return line ? subtract(line.toWorld(add(middle, right)), line.toWorld(middle)) : right;
 }
 
@@ -217,13 +221,13 @@ export function toWorld(shot: Shot, at: Point): Vec {
   return shot.line?.toWorld(toPlane(shot, at)) ?? toPlane(shot, at);
 }
 
-export function toPlane(shot: Shot, [x, y]: Point): Vec {
+export function toPlane(shot: Placed, [x, y]: Point): Vec {
   const across = along(shot.middle, shot.right, (x - shot.size[0] / 2) * shot.pitch);
   return along(across, shot.down, (y - shot.size[1] / 2) * shot.pitch);
 }
 
 /** The inverse of `toPlane`. */
-export function toPane(shot: Shot, point: Vec): Point {
+export function toPane(shot: Placed, point: Vec): Point {
   const offset = scale(subtract(point, shot.middle), 1 / shot.pitch);
   return [shot.size[0] / 2 + dot(offset, shot.right), shot.size[1] / 2 + dot(offset, shot.down)];
 }

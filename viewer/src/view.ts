@@ -18,6 +18,7 @@ import {
   vec,
   type Vec,
 } from "./vector";
+import type { Knot, Preset } from "./volume/look";
 
 export const PANES = ["axial", "coronal", "sagittal", "oblique"] as const;
 /** The curved pane's camera moves over the straightened image, and not through the world. */
@@ -33,6 +34,14 @@ export interface Basis {
 export interface Camera extends Basis {
   centre: Vec; // Its projection onto the plane is in the middle of the pane.
   zoom: number; // At 1 the whole scan fits.
+}
+
+/** What the 3-D pane shows. */
+export interface Volume {
+  camera: Camera;
+  preset: Preset;
+  curve: Knot[] | null; // In place of the preset's.
+  cuts: number[]; // The voxels that are taken off the low and the high end of x, then of y and of z.
 }
 
 export interface View extends Frames {
@@ -54,6 +63,7 @@ export interface View extends Frames {
   opacity: number;
   heat: [number, number] | null; // The range of an overlay of values, if the reader has chosen one.
   colourMap: ColourMap | null; // Likewise.
+  volume: Volume | null; // If set, the 3-D pane stands in for the oblique one.
 }
 
 /** A scan on screen. */
@@ -131,6 +141,7 @@ export function initialView(space: Space): View {
     opacity: DEFAULT_OPACITY,
     heat: null,
     colourMap: null,
+    volume: null,
   };
 }
 

@@ -31,8 +31,10 @@ import {
   marksOf,
   viewsAhead,
   type Open,
+  type PaneName,
   type View,
 } from "./view";
+import { VolumePane } from "./volume/pane";
 
 export interface ViewerEvents {
   connected(): void;
@@ -74,6 +76,7 @@ export class Viewer {
   history: History | null = null;
   company: Kinship | null = null; // With the scan beside this one.
   readonly grid = make("div", "panes idle");
+  readonly volume = new VolumePane(this);
 
   private readonly banner = new Banner();
   private readonly probe = new Probe();
@@ -125,7 +128,8 @@ export class Viewer {
     for (const { element, name } of this.panes) element.id = prefix + name;
     this.grid.id = `${prefix}panes`;
     element.append(this.banner.element, this.grid);
-    this.grid.append(...this.panes.map((pane) => pane.element));
+    this.volume.element.id = `${prefix}volume`;
+    this.grid.append(...[...this.panes, this.volume].map((pane) => pane.element));
     setInterval(() => {
       if (!document.hidden) this.changed();
     }, TICK_MS);
@@ -140,6 +144,11 @@ export class Viewer {
   get heat(): [number, number] | null {
     const scan = this.labels.space?.scan;
     return scan && !scan.labels && this.open ? heatRange(scan, this.open.view.heat) : null;
+  }
+
+  /** Whether the keys and the toolbar act on the 3-D pane. */
+  get inVolume(): boolean {
+    return this.active?.name === "oblique" && !!this.open?.view.volume;
   }
 
   signIn(token: string): void {
@@ -157,7 +166,7 @@ export class Viewer {
   /** Shows the scan that a link names, as the link describes it. */
   show(link: URLSearchParams): void {
     [this.name, this.link, this.open, this.history] = [link.get("scan"), link, null, null];
-    for (const pane of this.panes) pane.clear();
+    for (const pane of [...this.panes, this.volume]) pane.clear();
     this.reopen();
     this.probe.reset();
     [this.removed, this.linkedVersion] = [null, versionOf(link) ?? 0];
@@ -191,7 +200,7 @@ export class Viewer {
   }
 
   /** A pane as a PNG's data URL. It has every warning, and does not name the patient. */
-  snapshot(pane: Pane): string {
+  snapshot(pane: Pane | VolumePane): string {
     pane.draw(this.open?.view ?? null, {
       ...this.standing(),
       caution: this.labels.fullCaution,
@@ -244,7 +253,10 @@ export class Viewer {
       const loading = document.hidden ? null : (this.active?.number ?? null);
       if (loading !== this.activated)
         this.source.send({ type: "activate", pane: (this.activated = loading) });
-      this.arrange(view.only, curved);
+      this.arrange(view, curved);
+      if (this.superseded()) this.volume.clear();
+      else this.volume.ask(this.open);
+      this.volume.element.classList.toggle("active", this.inVolume);
       const pointed = this.pointed();
       for (const pane of this.panes) {
         pane.element.classList.toggle("active", pane === this.active);
@@ -276,13 +288,14 @@ export class Viewer {
   }
 
   /** The panes are measured at once, so that none orders a slice of its former size. */
-  private arrange(only: View["only"], curved: boolean): void {
-    if (this.layout === (this.layout = JSON.stringify([only, curved]))) return;
+  private arrange({ only, volume }: View, curved: boolean): void {
+    if (this.layout === (this.layout = JSON.stringify([only, curved, !volume]))) return;
     this.grid.classList.toggle("tracing", curved);
     this.grid.classList.toggle("single", only !== null);
-    for (const pane of this.panes)
-      pane.hide(only === null ? pane.name === "curved" && !curved : only !== pane.name);
-    for (const pane of this.panes) pane.measure();
+    const room = (name: PaneName): boolean => (only === null ? name !== "curved" || curved : only === name);
+    for (const pane of this.panes) pane.hide(!room(pane.name) || (pane.name === "oblique" && !!volume));
+    this.volume.hide(!room("oblique") || !volume);
+    for (const pane of [...this.panes, this.volume]) pane.measure();
   }
 
   /** Whether the reader has been told of a newer version than the open one, which is then shown no more. */
@@ -346,7 +359,7 @@ export class Viewer {
   private draw(): void {
     this.drawing = false;
     const standing = this.standing();
-    for (const pane of this.panes) pane.draw(this.open?.view ?? null, standing);
+    for (const pane of [...this.panes, this.volume]) pane.draw(this.open?.view ?? null, standing);
     this.banner.show(this.open?.space.scan);
     this.events.drawn();
   }
@@ -375,7 +388,7 @@ export class Viewer {
       : followLink(this.link, space);
     if (!this.open)
       this.active = this.panes.find(({ name }) => name === this.link.get("active")) ?? this.panes[0];
-    for (const pane of this.panes) pane.clear();
+    for (const pane of [...this.panes, this.volume]) pane.clear();
     if (this.open) clearNotices(`${this.prefix}/`);
     this.notify("version", notice);
     [this.open, this.removed] = [{ space, view }, null];

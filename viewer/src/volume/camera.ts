@@ -61,7 +61,8 @@ export function clipBox({ cuts }: Volume, { dims }: Scan): { start: Vec; size: V
 /** The twelve edges of the clip box, in the world. */
 export function clipEdges(volume: Volume, space: Space): [Vec, Vec][] {
   const { start, size } = clipBox(volume, space.scan);
-  const corner = (bits: number): Vec => space.toWorld(vec((i) => start[i] + ((bits >> i) & 1) * (size[i] - 1)));
+  const corner = (bits: number): Vec =>
+    space.toWorld(vec((i) => start[i] + ((bits >> i) & 1) * (size[i] - 1)));
   return [0, 1, 2, 3, 4, 5, 6, 7].flatMap((bits) =>
     AXES.filter((i) => !(bits & (1 << i))).map((i): [Vec, Vec] => [corner(bits), corner(bits | (1 << i))]),
   );

@@ -13,7 +13,13 @@ const REACH = 12;
 const MARGIN = 0.35; // Of the curve's width, at each end.
 
 const hex = (colour: Vec): string =>
-  `#${colour.map((part) => Math.round(255 * part).toString(16).padStart(2, "0")).join("")}`;
+  `#${colour
+    .map((part) =>
+      Math.round(255 * part)
+        .toString(16)
+        .padStart(2, "0"),
+    )
+    .join("")}`;
 
 export class CurveEditor {
   private readonly canvas = find("curve", HTMLCanvasElement);
@@ -50,7 +56,8 @@ export class CurveEditor {
     const [low, high] = endsOf(curve);
     if (!this.dragging) this.range = [low - MARGIN * (high - low), high + MARGIN * (high - low)];
     const knot = curve[this.chosen];
-    for (const field of ["value", "opacity"] as const) showNumber(`knot-${field}`, knot ? short(knot[field]) : "");
+    for (const field of ["value", "opacity"] as const)
+      showNumber(`knot-${field}`, knot ? short(knot[field]) : "");
     const key = JSON.stringify([curve, rangeOnly, this.range, this.chosen, this.size, devicePixelRatio]);
     if (key === this.drawnKey) return;
     this.drawnKey = key;
@@ -87,9 +94,12 @@ export class CurveEditor {
       return Math.hypot(x - event.offsetX, y - event.offsetY);
     });
     const { value, opacity } = this.knotAt(event);
-    const curve = Math.min(...far) <= REACH || this.rangeOnly ? null : withNewKnot(this.curve, value, opacity);
+    const curve =
+      Math.min(...far) <= REACH || this.rangeOnly ? null : withNewKnot(this.curve, value, opacity);
     if (far.length === 0 || curve?.length === far.length) return;
-    this.chosen = curve ? curve.findIndex((knot) => !this.curve.includes(knot)) : far.indexOf(Math.min(...far));
+    this.chosen = curve
+      ? curve.findIndex((knot) => !this.curve.includes(knot))
+      : far.indexOf(Math.min(...far));
     this.dragging = true;
     this.canvas.setPointerCapture(event.pointerId);
     if (curve) this.edit(curve);
@@ -108,7 +118,8 @@ export class CurveEditor {
 
   private change(change: Partial<Knot>): void {
     const { value = this.curve[this.chosen]?.value } = change;
-    if (this.curve.length > 0) this.edit(withKnot(this.curve, this.chosen, this.rangeOnly ? { value } : change));
+    if (this.curve.length > 0)
+      this.edit(withKnot(this.curve, this.chosen, this.rangeOnly ? { value } : change));
   }
 
   private edit(curve: Knot[]): void {
@@ -128,7 +139,8 @@ export class CurveEditor {
     const line = knots.map(this.placeOf.bind(this));
     const floor = range.map((value) => this.placeOf({ value, opacity: 0 })).reverse();
     const shades = pen.createLinearGradient(0, 0, width, 0);
-    for (const knot of knots) shades.addColorStop(clamp(this.placeOf(knot)[0] / width, 0, 1), `${hex(knot.colour)}90`);
+    for (const knot of knots)
+      shades.addColorStop(clamp(this.placeOf(knot)[0] / width, 0, 1), `${hex(knot.colour)}90`);
     stroke(pen, "#46535f", 1, ...line, ...floor);
     pen.fillStyle = shades;
     pen.fill();
@@ -136,7 +148,11 @@ export class CurveEditor {
     for (const [i, knot] of curve.entries()) {
       pen.beginPath();
       pen.arc(...this.placeOf(knot), i === this.chosen ? 5.5 : 4, 0, 2 * Math.PI);
-      [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [hex(knot.colour), i === this.chosen ? "#5cb3f5" : "#fff", 1.5];
+      [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [
+        hex(knot.colour),
+        i === this.chosen ? "#5cb3f5" : "#fff",
+        1.5,
+      ];
       pen.fill();
       pen.stroke();
     }

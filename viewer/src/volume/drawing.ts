@@ -27,7 +27,12 @@ function drawCrosshair(pen: Pen, plan: Plan, view: View): void {
   const [x, y] = toPane(plan, view.cursor);
   for (const [colour, width] of [["#000a", 3] as const, [COLOUR, 1.5] as const])
     for (const angle of [0, 1, 2, 3].map((quarter) => (quarter * Math.PI) / 2))
-      stroke(pen, colour, width, ...MARK.map((far) => [x + far * Math.cos(angle), y + far * Math.sin(angle)] as const));
+      stroke(
+        pen,
+        colour,
+        width,
+        ...MARK.map((far) => [x + far * Math.cos(angle), y + far * Math.sin(angle)] as const),
+      );
 }
 
 function planeCaptions(plan: Plan, view: View): Caption[] {

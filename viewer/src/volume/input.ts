@@ -1,15 +1,14 @@
-// What the mouse, fingers and keys do in the 3-D pane.
+// What the mouse, a pen or fingers do in the 3-D pane.
 
 import { toPlane, type Point } from "../shot";
 import type { Vec } from "../vector";
-import { pan, zoomAbout, type Camera } from "../view";
+import { pan, zoomAbout } from "../view";
 import type { Viewer } from "../viewer";
 import { orbit } from "./camera";
 import { endsOf, shifted } from "./look";
 
 const CLICK_SLOP = 3;
 const RADIANS_PER_PIXEL = Math.PI / 400;
-const RADIANS_PER_KEY = Math.PI / 36;
 const WHEEL_NOTCH = 40;
 const PIXELS_PER_CURVE = 600; // A drag so long slides a curve by its own width.
 
@@ -20,11 +19,6 @@ function kindOf(event: PointerEvent, { tool }: Viewer): Kind {
   if (event.button === 1 || event.shiftKey) return "pan";
   if (tool === "pan" || tool === "zoom" || tool === "window") return tool;
   return event.ctrlKey || event.metaKey ? "spin" : "turn";
-}
-
-/** The keys that step through slices, or turn the curved pane, turn this one. */
-export function turnByKey(camera: Camera, across: number, up: number): void {
-  orbit(camera, across * RADIANS_PER_KEY, -up * RADIANS_PER_KEY);
 }
 
 export class VolumeInput {

@@ -54,7 +54,8 @@ export class Lane<Plan extends Keyed, Picture> {
     if (drawn) this.behindMs = Infinity;
     if (this.final) this.failure = null;
     const held =
-      failure && (this.carrier.mayPass(failure.error) ? now - failure.atMs < RETRY_MS : failure.key === plan.key);
+      failure &&
+      (this.carrier.mayPass(failure.error) ? now - failure.atMs < RETRY_MS : failure.key === plan.key);
     if (errand) {
       this.errand = null;
       void this.fly(errand, false);

@@ -98,7 +98,13 @@ export class VolumePane {
     this.lane.send(async (signal) => {
       const counts = (): boolean => click === this.clicks && view.cursor === before && !signal.aborted;
       try {
-        const voxel = await pick(this.owner.token, space.scan, exact, [place(x, 0), place(y, 1)], withPatience(signal));
+        const voxel = await pick(
+          this.owner.token,
+          space.scan,
+          exact,
+          [place(x, 0), place(y, 1)],
+          withPatience(signal),
+        );
         if (counts() && voxel) view.cursor = space.confine(space.toWorld(voxel));
         else if (counts()) toast("The picture shows nothing solid there.");
       } catch (error) {

@@ -1,21 +1,17 @@
 // From a view to the request for its 3-D picture.
 
-import type { Point } from "../shot";
+import type { Placed, Point } from "../shot";
 import type { Space } from "../space";
-import { scale, type Vec } from "../vector";
-import { normalOf, pitchOf, type Basis, type View, type Volume } from "../view";
+import { scale } from "../vector";
+import { normalOf, pitchOf, type View, type Volume } from "../view";
 import { clipBox } from "./camera";
 import { curveText } from "./look";
 import type { RenderRequest } from "./render";
 
 /** A picture and where it lies. Annotations are drawn from the plan on screen, so they match its pixels. */
-export interface Plan extends Basis {
+export interface Plan extends Placed {
   key: string;
-  space: Space;
   volume: Volume;
-  size: Point;
-  middle: Vec;
-  pitch: number; // World units in a CSS pixel.
   stretched: boolean;
   exact: RenderRequest;
   moving: RenderRequest;

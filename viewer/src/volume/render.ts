@@ -35,7 +35,13 @@ export async function render(
   request: RenderRequest,
   signal: AbortSignal,
 ): Promise<Rendering> {
-  const response = await call(token, `${pathOf(name)}/render`, formOf({ ...request, accept: RAW }), RAW, signal);
+  const response = await call(
+    token,
+    `${pathOf(name)}/render`,
+    formOf({ ...request, accept: RAW }),
+    RAW,
+    signal,
+  );
   const header = (key: string): string | null => response.headers.get(`Microtome-${key}`);
   const bytes = new Uint8ClampedArray(await response.arrayBuffer().catch(unreachable));
   // The colours are already those seen against black.

@@ -15,7 +15,7 @@ export class VolumeTools {
   private readonly menu = find("volume-preset", HTMLSelectElement);
   private readonly unclip = find("unclip", HTMLButtonElement);
   private readonly editor = new CurveEditor((curve) => this.act((volume) => (volume.curve = curve)));
-  private readonly sides = SIDES.map(() => make("button", ""));
+  private readonly sides = SIDES.map((side) => ({ side, button: make("button", "") }));
   private readonly faces = SIDES.map(() => ({ letter: make("span", ""), slider: make("input", "") }));
   private space: Space | null = null; // The one for which the controls are named.
 
@@ -28,13 +28,14 @@ export class VolumeTools {
         volume.curve = null;
       });
     this.unclip.onclick = () => this.act((volume) => volume.cuts.fill(0));
-    for (const [i, side] of SIDES.entries()) {
-      const button = find("volume-sides", HTMLElement).appendChild(this.sides[i] ?? make("button", ""));
+    for (const { side, button } of this.sides) {
+      find("volume-sides", HTMLElement).append(button);
       button.onclick = () => this.act(({ camera }) => Object.assign(camera, seenFrom(side)));
     }
     for (const [face, { letter, slider }] of this.faces.entries()) {
       [slider.type, slider.min] = ["range", "0"];
-      slider.oninput = () => this.act((volume, { space }) => cut(volume, space.scan, face, slider.valueAsNumber));
+      slider.oninput = () =>
+        this.act((volume, { space }) => cut(volume, space.scan, face, slider.valueAsNumber));
       slider.onpointerup = () => slider.blur();
       find("volume-cuts", HTMLElement).append(make("label", "", letter, slider));
     }
@@ -57,8 +58,8 @@ export class VolumeTools {
   }
 
   private name(space: Space): void {
-    for (const [i, button] of this.sides.entries()) {
-      button.textContent = space.letters(SIDES[i] ?? [0, 0, 0]);
+    for (const { side, button } of this.sides) {
+      button.textContent = space.letters(side);
       button.title = button.ariaLabel = `Look from ${button.textContent}`;
     }
     for (const [face, { letter, slider }] of this.faces.entries()) {
