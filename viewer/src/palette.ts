@@ -4,7 +4,7 @@
 import type { Scan } from "./api";
 import { SHADES, colourMapOf, shadesOf } from "./colour_maps";
 import { labelId, type Stored } from "./label_ids";
-import { suvFactor } from "./suv";
+import { SUV_RANGE, suvFactor } from "./suv";
 import { defaultWindow, type View } from "./view";
 
 const GOLDEN = 0.6180339887498949; // Hues this far apart stay distinct for neighbouring ids.
@@ -28,12 +28,9 @@ export function labelColour(scan: Scan, label: Stored): number {
 /** What the reader has chosen for an overlay of values. Null leaves it to the scan. */
 export type Tint = Pick<View, "heat" | "colourMap">;
 
-const SUV_RANGE = 6;
-
 /**
  * The real values at the two ends of the colours. A scan's own window leaves out its faintest and its brightest
- * voxels, so the range starts at zero and goes twice as far, and a hot spot differs from ordinary tissue. SUVs
- * have one range, so that a colour means the same in every study.
+ * voxels, so the range starts at zero and goes twice as far, and a hot spot differs from ordinary tissue.
  */
 export function heatRange(scan: Scan, chosen: View["heat"]): [number, number] {
   const { centre, width } = defaultWindow(scan);

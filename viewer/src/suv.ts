@@ -2,6 +2,8 @@
 
 import type { Scan } from "./api";
 
+/** SUVs are first shown from 0 to this, so that a shade means the same in every study. */
+export const SUV_RANGE = 6;
 const NUMBER = /^(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 
 export const isPet = ({ attributes }: Scan): boolean =>

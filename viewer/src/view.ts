@@ -4,6 +4,7 @@ import type { DisplayWindow, Scan, SlabMode } from "./api";
 import { channelCount, initialFrames, stepTime, type Frames } from "./frames";
 import type { ColourMap } from "./colour_maps";
 import type { Space } from "./space";
+import { SUV_RANGE, suvFactor } from "./suv";
 import {
   add,
   along,
@@ -96,6 +97,8 @@ export const slabModes = ({ labels, type }: Scan): SlabMode[] =>
   type === "uint64" ? ["none"] : labels ? ["none", "max", "min"] : ["none", "max", "min", "mean"];
 
 export function defaultWindow(scan: Scan, channel = 0): DisplayWindow {
+  const factor = suvFactor(scan);
+  if (factor) return { centre: SUV_RANGE / factor / 2, width: SUV_RANGE / factor };
   const own = (channelCount(scan) > 1 ? scan.channel_info?.[channel]?.window : null) ?? scan.window;
   if (own && scan.type !== "rgb8") return { centre: own.centre, width: own.width };
   const [low, high] = {

@@ -10,3 +10,4 @@ import "./rulers.test.js";
 import "./scheduler.test.js";
 import "./search.test.js";
 import "./stack.test.js";
+import "./volume.test.js";

@@ -1,11 +1,13 @@
 // From a view to the request for its 3-D picture.
 
+import type { Scan } from "../api";
 import type { Placed, Point } from "../shot";
 import type { Space } from "../space";
+import { SUV_RANGE, suvFactor } from "../suv";
 import { scale } from "../vector";
 import { normalOf, pitchOf, type View, type Volume } from "../view";
 import { clipBox } from "./camera";
-import { curveText } from "./look";
+import { curveText, type Knot } from "./look";
 import type { RenderRequest } from "./render";
 
 /** A picture and where it lies. Annotations are drawn from the plan on screen, so they match its pixels. */
@@ -20,9 +22,24 @@ export interface Plan extends Placed {
 // The longer side of a picture, in pixels. The gateway halves that of a moving one.
 const MOST_AT_REST = 2560;
 const MOST_MOVING = 1280;
+const CLINICAL_VOXELS = 1 << 28; // Up to this size, a picture at rest never uses a reduced level.
+
+/** A PET's own window leaves out its hot spots, and its maximum would be white all over. */
+function suvRamp(scan: Scan): Knot[] | null {
+  const factor = suvFactor(scan);
+  const knot = (share: number): Knot => ({
+    value: (share * SUV_RANGE) / (factor ?? 1),
+    opacity: share,
+    colour: [share, share, share],
+  });
+  return factor ? [knot(0), knot(1)] : null;
+}
 
 export function planVolume(view: View, volume: Volume, space: Space, size: Point, density: number): Plan {
-  const { camera, preset, curve } = volume;
+  const { camera, preset } = volume;
+  const { dims } = space.scan;
+  const curve = volume.curve ?? (preset === "maximum" ? suvRamp(space.scan) : null);
+  const whole = view.fullResolution || dims[0] * dims[1] * dims[2] <= CLINICAL_VOXELS;
   const pitch = pitchOf(camera, space, size);
   const longer = Math.max(...size);
   const request = (perPixel: number, coarse: boolean): RenderRequest => ({
@@ -38,6 +55,7 @@ export function planVolume(view: View, volume: Volume, space: Space, size: Point
     time: view.time,
     channel: view.channel,
     coarse,
+    ...(whole && !coarse && { level: 0 }),
   });
   const exact = request(Math.min(density, MOST_AT_REST / longer), false);
   return {

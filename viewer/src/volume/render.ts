@@ -18,6 +18,7 @@ export interface RenderRequest {
   time: number;
   channel: number;
   coarse: boolean;
+  level?: number;
 }
 
 export interface Rendering {
