@@ -21,7 +21,7 @@ window.fetch = async (path, options) => {
   if (!path.endsWith("/render")) return real(path, options);
   asked.push(Object.fromEntries(options.body));
   most = Math.max(most, ++flying);
-  while (held && options.body.get("coarse") === "false" && !options.signal.aborted)
+  while (window.held && options.body.get("coarse") === "false" && !options.signal.aborted)
     await new Promise((then) => setTimeout(then, 5));
   return real(path, options).finally(() => flying--);
 };
@@ -94,7 +94,7 @@ def test_the_pane_shows_the_gateways_picture_and_a_click_finds_the_surface(gatew
 
 def test_it_is_coarse_only_while_it_turns_and_has_one_request_in_flight(gateway, browser):
     browser.show(gateway, "balls", volume="maximum", flags="")
-    browser.execute_script(WATCH + "held = true")
+    browser.execute_script(WATCH + "window.held = true")
     browser.mouse("mouseMoved", "volume", 300, 200)
     browser.mouse("mousePressed", "volume", 300, 200, button="left", clickCount=1)
     for x in range(280, 99, -20):
@@ -102,7 +102,7 @@ def test_it_is_coarse_only_while_it_turns_and_has_one_request_in_flight(gateway,
     browser.mouse("mouseReleased", "volume", 100, 200, button="left", clickCount=1)
     wait_until(lambda: "From L," in (label := browser.label("volume")) and "Coarse preview" in label)
     assert "current" != browser.by_id("volume").get_attribute("data-state")
-    browser.execute_script("held = false")
+    browser.execute_script("window.held = false")
     browser.settle()
     assert "Coarse" not in browser.label("volume")
     front, back = (colour_at(browser, "volume", right_mm, -20)[0] for right_mm in (-25, 25))
@@ -118,7 +118,7 @@ def test_a_picture_that_is_not_current_says_so_and_none_outlasts_its_scan(gatewa
     wait_until(lambda: "Not current" in browser.label("volume"))
     browser.execute_script("window.fetch = real")
     browser.settle()
-    browser.execute_script(WATCH + "held = true; location.hash = 'scan=other&volume=bone'")
+    browser.execute_script(WATCH + "window.held = true; location.hash = 'scan=other&volume=bone'")
     wait_until(lambda: "Loading" in browser.label("volume"))
     assert "balls" not in browser.label("volume") and colour_at(browser, "volume", 24, -20) == BLACK
     browser.show(gateway, "balls", volume="bone")
