@@ -186,6 +186,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [How the viewer draws](viewer-drawing.md)
 - [Two scans side by side](side-by-side.md)
 - [Time points and channels in the viewer](frames-in-the-viewer.md)
+- [The 3-D pane](3-d-pane.md)
 - [SUV, and a PET over its CT](suv-and-fusion.md)
 - [Binding Python without NumPy's C interface](python-binding.md)
 - [Python through a gateway, and in other processes](python-transports.md)

@@ -39,6 +39,12 @@ def test_a_guest_follows_looks_round_rejoins_and_is_sent_away(start_cluster, bro
             assert "DOE" not in guest.page_source
             assert "token" not in guest.current_url
             counts("1 following.")
+            browser.press("y")
+            counts("1 following. They see no 3-D view.")
+            wait_until(lambda: guest.link().get("active") == "oblique")
+            assert "volume" not in guest.link()
+            browser.press("y")
+            catches_up()
             browser.press("t3f")
             catches_up()
             assert "Time 2 of 3" in guest.label("axial")

@@ -75,8 +75,10 @@ export class Presenting {
       open?.space.scan.name === kept.name && open.space.scan.version === kept.version;
     const viewer = [comparison.focused, ...comparison.viewers].find(shows);
     const open = viewer?.open;
-    // An overlay is another scan, of which guests must not even learn the name.
-    const view = open && encodeLink(open.space.scan, { ...open.view, labels: null }, viewer.active?.name);
+    // An overlay is another scan, of which guests must not even learn the name. A 3-D view would be cast anew for
+    // each of them.
+    const shared = { labels: null, volume: null };
+    const view = open && encodeLink(open.space.scan, { ...open.view, ...shared }, viewer.active?.name);
     const fits = !!view && view.length <= MAX_VIEW_BYTES;
     if (fits && view !== this.sent) this.send(kept, view);
     const hindrance = !view
@@ -86,10 +88,12 @@ export class Presenting {
         : this.attendance === null && "Connecting…";
     const unseen = (open?.view.labels ?? null) !== null || comparison.viewers.length > 1;
     bar.classList.toggle("paused", !!hindrance);
-    setText(
-      "attendance",
-      hindrance || `${this.attendance ?? ""}${unseen ? " They see only this scan." : ""}`,
-    );
+    const notes = [
+      this.attendance,
+      unseen && "They see only this scan.",
+      open?.view.volume && "They see no 3-D view.",
+    ];
+    setText("attendance", hindrance || notes.filter(Boolean).join(" "));
   }
 
   /** Numbers follow the clock, so that a copy of this tab can take over, and never fall if the clock does. */

@@ -1,5 +1,6 @@
 // The button that shows the 3-D pane, and the side bar's controls for it.
 
+import { presentedScan } from "../claims";
 import { find, make, toast } from "../dom";
 import type { Space } from "../space";
 import { sentence } from "../text";
@@ -72,7 +73,7 @@ export class VolumeTools {
 
   private showOrHide(): void {
     const viewer = this.comparison.focused;
-    if (!viewer.open) return;
+    if (!viewer.open || presentedScan(viewer.token)) return;
     const { view, space } = viewer.open;
     if (!canRender(space.scan)) {
       toast("A 3-D view needs grey voxels of up to 32 bits, and more than one slice.");
