@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from browsers import Browser, watched_browser
 from conftest import wait_until
+from selenium.webdriver import Keys
 from test_python import mt
 from web import Gateway, another_gateway
 
@@ -43,7 +44,7 @@ def test_a_guest_follows_looks_round_rejoins_and_is_sent_away(start_cluster, bro
             counts("1 following. They see no 3-D view.")
             wait_until(lambda: guest.link().get("active") == "oblique")
             assert "volume" not in guest.link()
-            browser.press("y")
+            browser.press("y" + Keys.RIGHT)
             catches_up()
             browser.press("t3f")
             catches_up()

@@ -20,10 +20,10 @@ Object.assign(window, { asked: [], flying: 0, most: 0, held: false });
 window.fetch = async (path, options) => {
   if (!path.endsWith("/render")) return real(path, options);
   asked.push(Object.fromEntries(options.body));
-  most = Math.max(most, ++flying);
+  window.most = Math.max(window.most, ++window.flying);
   while (window.held && options.body.get("coarse") === "false" && !options.signal.aborted)
     await new Promise((then) => setTimeout(then, 5));
-  return real(path, options).finally(() => flying--);
+  return real(path, options).finally(() => window.flying--);
 };
 """
 
@@ -108,7 +108,7 @@ def test_it_is_coarse_only_while_it_turns_and_has_one_request_in_flight(gateway,
     front, back = (colour_at(browser, "volume", right_mm, -20)[0] for right_mm in (-25, 25))
     assert (front, back) == pytest.approx((255 * 1200 / 2400, 255 * 1700 / 2400), abs=1.5)
     assert pointed_at(browser, 25, -20) == pytest.approx([24, 25, 20], abs=13)
-    assert browser.execute_script("return most") == 1
+    assert browser.execute_script("return window.most") == 1
 
 
 def test_a_picture_that_is_not_current_says_so_and_none_outlasts_its_scan(gateway, browser):
@@ -116,7 +116,7 @@ def test_a_picture_that_is_not_current_says_so_and_none_outlasts_its_scan(gatewa
     browser.execute_script("window.real = fetch; window.fetch = () => Promise.reject()")
     keys(browser, ".")
     wait_until(lambda: "Not current" in browser.label("volume"))
-    browser.execute_script("window.fetch = real")
+    browser.execute_script("window.fetch = window.real")
     browser.settle()
     browser.execute_script(WATCH + "window.held = true; location.hash = 'scan=other&volume=bone'")
     wait_until(lambda: "Loading" in browser.label("volume"))
