@@ -26,6 +26,7 @@ constexpr std::uint32_t kFailuresTried = 6;   // Of each kind.
 struct Options {
   NodeId nodes = 240;
   std::uint32_t racks = 12;
+  std::uint32_t shuffle = 0;
   std::uint32_t copies = 2;
   std::uint32_t scans = 6000;
   std::uint32_t series = 0;
@@ -56,7 +57,10 @@ class Odds {
  public:
   explicit Odds(const Options& options) : options_(options) {
     std::vector<catalog::Layout::Member> members;
-    for (NodeId node = 0; node < options.nodes; ++node) members.push_back({node, rack_of(node)});
+    std::vector<std::uint32_t> racks(options.nodes);
+    for (NodeId node = 0; node < options.nodes; ++node) racks[node] = 1 + (node * options.racks / options.nodes);
+    if (options.shuffle != 0) std::ranges::shuffle(racks, std::mt19937_64(options.shuffle));
+    for (NodeId node = 0; node < options.nodes; ++node) members.push_back({node, racks[node]});
     fresh_ = catalog::founded_on(members, options.copies, true);
     for (std::uint32_t k = 0; k < kFailuresTried; ++k) {
       const NodeId node = k * options.nodes / kFailuresTried;
@@ -64,7 +68,7 @@ class Odds {
       nodes_.push_back({{node}});
       Failure& rack = racks_.emplace_back();
       for (const auto& member : members) {
-        if (member.rack == rack_of(node)) rack.nodes.push_back(member.node);
+        if (member.rack == 1 + (k * options.racks / kFailuresTried)) rack.nodes.push_back(member.node);
       }
     }
   }
@@ -149,9 +153,6 @@ class Odds {
   }
 
  private:
-  [[nodiscard]] std::uint32_t rack_of(NodeId node) const {
-    return 1 + (node * options_.racks / options_.nodes);
-  }
   [[nodiscard]] std::uint32_t salt_of(NodeId node) const { return store::salt_of(node, {options_.nodes}); }
 
   [[nodiscard]] catalog::Layout repaired(catalog::Layout layout, const Failure& failure) const {
@@ -228,6 +229,7 @@ int main(int argc, char** argv) try {
   microtome::Options options;
   app.add_option("--nodes", options.nodes, "Of eight disks each")->check(CLI::Range(6, 256));
   app.add_option("--racks", options.racks)->check(CLI::Range(4, 256));
+  app.add_option("--shuffle", options.shuffle, "A seed for the order in which machines join. 0 is rack by rack");
   app.add_option("--copies", options.copies)->check(CLI::Range(2, 3));
   app.add_option("--scans", options.scans, "Of 7.5 GB on average");
   app.add_option("--series", options.series, "Further scans of 5 MB");
