@@ -58,10 +58,6 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
       assurance_(
           context.runtime, [this] { return vouch({}); }, kSharingPatience),
       last_company_(context.runtime.now()) {
-  for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
-    for (int k = 0; k < JobQueue::workers(pool); ++k)
-      workers_.emplace_back(context.runtime, [this, pool] { return work(pool); });
-  }
   for (const auto step : {&Controller::heartbeat, &Controller::plan, &Controller::inspect}) {
     loops_.emplace_back(context.runtime, std::bind_front(step, this));
   }
@@ -72,7 +68,6 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
 Controller::~Controller() {
   stopping_ = true;
   for (Loop& loop : loops_) loop.stop();
-  for (Loop& loop : workers_) loop.stop();
 }
 
 // Brings the mirror up to date.
@@ -287,9 +282,8 @@ Duration Controller::plan() {
   const Time now = context_.runtime.now();
   std::vector<ControllerJob> jobs =
       audit_.with([&](Mirror& mirror) { return Planner(mirror, *view, now).jobs(); });
-  const bool idle = jobs.empty();
   queue_.refill(std::move(jobs), now);
-  if (!idle) std::ranges::for_each(workers_, &Loop::wake);
+  rouse_workers();
   return kTick;
 }
 
@@ -427,8 +421,17 @@ Result<> Controller::compare_commits(const LiveNodes& live) {
   return {};
 }
 
+void Controller::rouse_workers() {
+  for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
+    std::list<Loop>& workers = workers_[pool];
+    const std::size_t wanted = queue_.workers_wanted(pool);
+    if (wanted > 0) std::ranges::for_each(workers, &Loop::wake);
+    while (workers.size() < wanted) workers.emplace_back(context_.runtime, [this, pool] { return work(pool); });
+  }
+}
+
 Duration Controller::work(JobQueue::Pool pool) {
-  auto job = queue_.take(pool, context_.runtime.now());
+  auto job = stopping_ ? std::nullopt : queue_.take(pool, context_.runtime.now());
   if (!job) return 1h;
   if (pool != JobQueue::Pool::bookkeeping) context_.runtime.lower_priority(Priority::repair);
   job->others_wait = [this] { return queue_.waiting_moves(context_.runtime.now()); };

@@ -57,6 +57,7 @@ class Controller {
   void note_proof(std::uint64_t epoch);
   Result<> record_runs(const LiveNodes& live);
   Result<> record_stamps();
+  void rouse_workers();
   Duration work(JobQueue::Pool pool);
 
   const Context& context_;
@@ -76,7 +77,7 @@ class Controller {
   Time last_company_;                        // The heartbeat's own.
   std::optional<ClockComparison> clocks_;    // The same.
   std::string last_refusal_;                 // The inspector's own.
-  std::list<Loop> workers_;
+  std::map<JobQueue::Pool, std::list<Loop>> workers_;  // The planner's own. It starts them as jobs come.
   std::list<Loop> loops_;  // Last, so that they end first.
 };
 

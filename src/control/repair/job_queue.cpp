@@ -1,6 +1,7 @@
 #include "control/repair/job_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/context.h"
 
@@ -45,6 +46,13 @@ void JobQueue::refill(std::vector<ControllerJob> jobs, Time now) {
   std::erase_if(resting_,
                 [&](const auto& rest) { return rest.second.failures > 0 || rest.second.until <= now; });
   resting_.merge(still_resting);
+}
+
+std::size_t JobQueue::workers_wanted(Pool pool) const {
+  const std::size_t most = pool == Pool::copying ? 128 : pool == Pool::bookkeeping ? 48 : 6;
+  const std::scoped_lock lock(mutex_);
+  const std::size_t running = std::ranges::count(running_ | std::views::values, pool, pool_of);
+  return std::min(most, running + (waiting_.contains(pool) ? waiting_.at(pool).size() : 0));
 }
 
 std::optional<ControllerJob> JobQueue::take(Pool pool, Time now) {

@@ -16,7 +16,9 @@ class JobQueue {
   // that change the catalog.
   enum class Pool : std::uint8_t { copying, freeing, bookkeeping };
 
-  static int workers(Pool pool) { return pool == Pool::freeing ? 6 : 48; }
+  // How many workers the pool's jobs can keep busy now, up to its bound. A move mostly waits for its slowest
+  // node, so it takes many of them to keep all nodes copying.
+  [[nodiscard]] std::size_t workers_wanted(Pool pool) const;
 
   // Replaces the waiting jobs. The most dangerous go first, though less so for each turn that they have used
   // up, and those that failed go last.

@@ -25,12 +25,19 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       filler_(
           context_, audit_, record_, jobs.copied_extents_, jobs.slow_links_, jobs.taker_queues_,
           jobs.stopping_,
-          [this] {
-            const auto id = audit_.with([&](Mirror& mirror) { return mirror.scan(job_.subject).id; });
-            return !jobs_.stopping_ && id == job_.id && (stall_ || wanted() == target_);
-          },
+          [this] { return is_current(); },
           job.others_wait),
       booking_(context_, audit_, record_, jobs.live(holders_)) {}
+
+// Every move asks twice a second, and `wanted` holds the mirror's lock for a look at every node.
+bool Jobs::Place::is_current() {
+  const auto [id, circumstances] = audit_.with([&](Mirror& mirror) {
+    const ScanState& scan = mirror.scan(job_.subject);
+    return std::pair(scan.id, mix64(mirror.outlook + mirror.findings(scan)) + (scan.rebalance ? 1 : 0));
+  });
+  if (jobs_.stopping_ || id != job_.id) return false;
+  return stall_ || std::exchange(confirmed_, circumstances) == circumstances || wanted() == target_;
+}
 
 Result<> Jobs::Place::run() {
   const Time start = context_.runtime.now();

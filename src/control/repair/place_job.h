@@ -55,6 +55,8 @@ class Jobs::Place {
   // Whether nodes that are not avoided gain extents, and would all still have a tenth of their space free.
   bool uses_ample_room(const Copies::Demand& demand);
 
+  // Whether the version and its target are still those that the planner wants.
+  bool is_current();
   Result<> take_turn();
   void log_slow_turn(Duration took) const;
   Result<> stop_outdated_trims(Census& census);
@@ -80,6 +82,7 @@ class Jobs::Place {
   Planner::Limits limits_;
   catalog::Layout target_;
   std::optional<Stall> stall_;
+  std::optional<std::uint64_t> confirmed_;  // A digest of the circumstances in which `target_` was last wanted.
   Duration announcing_{};  // With the claims.
   Duration switching_{};
 };
