@@ -104,6 +104,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [What many small scans cost a node](many-small-scans.md)
 - [Repairing small scans in batches](repairing-in-batches.md)
 - [The odds of loss, from the real placement](odds-of-loss.md)
+- [Splitting cells without moving copies](splitting-cells.md)
 - [Narrow scans, and a small scan's fixed cost](narrow-scans.md)
 - [Starting many nodes, and a node with many scans](starting-many.md)
 - [Records without an index](records-without-an-index.md)

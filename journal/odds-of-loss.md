@@ -19,6 +19,8 @@ and adds the time to notice and 130 scans a second. We could instead have drawn 
 | Takers at 578 MB/s, as without viewers | 0.4, 1.4, 2.4 | 0.011% | 0.031% | 0.021% |
 | Noise, with extents of 66 kB | 2.7, 19.8, 42.3 | 0.15% | 0.066% | 0.37% |
 | Three copies | 2.1, 15.1, 29.9 | 0.0000018% | 0.00000014% | 0.0000096% |
+| Machines that joined in a random order, three draws | 1.5, 10.4, 30 to 35 | 0.073 to 0.075% | 0.031% | 0.20 to 0.24% |
+| A million series of 5 MB, and nothing else | 0.4, 3.5, 26.0 | 0.026% | 0.0068% | 0.23% |
 
 ## Checks, and what it leaves out
 

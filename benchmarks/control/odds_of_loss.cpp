@@ -58,7 +58,8 @@ class Odds {
   explicit Odds(const Options& options) : options_(options) {
     std::vector<catalog::Layout::Member> members;
     std::vector<std::uint32_t> racks(options.nodes);
-    for (NodeId node = 0; node < options.nodes; ++node) racks[node] = 1 + (node * options.racks / options.nodes);
+    for (NodeId node = 0; node < options.nodes; ++node)
+      racks[node] = 1 + (node * options.racks / options.nodes);
     if (options.shuffle != 0) std::ranges::shuffle(racks, std::mt19937_64(options.shuffle));
     for (NodeId node = 0; node < options.nodes; ++node) members.push_back({node, racks[node]});
     fresh_ = catalog::founded_on(members, options.copies, true);
@@ -229,7 +230,8 @@ int main(int argc, char** argv) try {
   microtome::Options options;
   app.add_option("--nodes", options.nodes, "Of eight disks each")->check(CLI::Range(6, 256));
   app.add_option("--racks", options.racks)->check(CLI::Range(4, 256));
-  app.add_option("--shuffle", options.shuffle, "A seed for the order in which machines join. 0 is rack by rack");
+  app.add_option("--shuffle", options.shuffle,
+                 "A seed for the order in which machines join. 0 is rack by rack");
   app.add_option("--copies", options.copies)->check(CLI::Range(2, 3));
   app.add_option("--scans", options.scans, "Of 7.5 GB on average");
   app.add_option("--series", options.series, "Further scans of 5 MB");

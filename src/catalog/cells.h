@@ -12,9 +12,10 @@ namespace microtome::catalog {
 inline constexpr std::uint32_t kMostCells = 16;
 inline constexpr std::size_t kLeastCell = 12;  // Initial nodes in a cell, unless there is only one.
 
-inline std::uint32_t cell_count(const Layout& layout) {
-  return std::clamp<std::uint32_t>(std::bit_floor(layout.initial_nodes.size() / kLeastCell), 1, kMostCells);
+inline std::uint32_t cell_count(std::size_t nodes) {
+  return std::clamp<std::uint32_t>(std::bit_floor(nodes / kLeastCell), 1, kMostCells);
 }
+inline std::uint32_t cell_count(const Layout& layout) { return cell_count(layout.initial_nodes.size()); }
 
 // Nodes whose ids are consecutive, or a few apart as when racks are numbered in turn, are likely to share a
 // rack. The ids of a cell are mostly 17 apart, so it gets some of each rack either way.

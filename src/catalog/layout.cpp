@@ -33,8 +33,8 @@ bool Layout::outgrown() const {
     return std::ranges::binary_search(initial_nodes, member.node);
   };
   const std::size_t remaining = std::ranges::count_if(members, is_initial);
-  const bool needs_cells = members.size() >= 2 * initial_nodes.size() &&
-                           cell_count({.initial_nodes = nodes()}) > cell_count(*this);
+  const std::size_t unsplit = whole ? first_members().value().size() : members.size();
+  const bool needs_cells = unsplit >= 2 * initial_nodes.size() && cell_count(unsplit) > cell_count(*this);
   return has_cubes() && (needs_cells || 2 * remaining < initial_nodes.size());
 }
 

@@ -73,8 +73,8 @@ struct Layout {
   [[nodiscard]] std::size_t copies() const;
   // Whether the cubes lie as they were dealt, and so are spread as evenly as they can be.
   [[nodiscard]] bool fresh() const;
-  // Whether the members have doubled, or most initial nodes have gone. The cells are then far from their
-  // size.
+  // Whether most initial nodes have gone, or the members have doubled and no step splits the cells. Those are
+  // then far from their size.
   [[nodiscard]] bool outgrown() const;
   // Whether no extent of any version can have all of its holders among these members.
   [[nodiscard]] bool separates(std::span<const NodeId> some) const;

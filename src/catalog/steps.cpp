@@ -20,7 +20,10 @@ std::uint64_t key_of(const Steps::Stripe& stripe, std::size_t copy, NodeId node)
 
 }  // namespace
 
-Steps::Steps(const Layout& layout) : cells_(cell_count(layout)) {
+// With whole cubes, the cells are split as the members grow. That moves no copy: only the copies that later
+// steps move anyway keep to the new cells. journal/splitting-cells.md has the reasons.
+Steps::Steps(const Layout& layout) : first_cells_(cell_count(layout)) {
+  std::uint32_t cells = first_cells_;
   std::map<NodeId, std::uint32_t> latest_racks;
   for (const Layout::Step& step : layout.steps) {
     for (const Layout::Member& member : step.nodes) latest_racks[member.node] = member.rack;
@@ -34,19 +37,21 @@ Steps::Steps(const Layout& layout) : cells_(cell_count(layout)) {
     if (step.kind == Kind::join) {
       for (const NodeId joining : nodes) {
         members.insert(joining);
-        Change& change = changes_.emplace_back(Change{step.kind, {joining}, {}, cell_of(joining, cells_)});
+        if (layout.whole) cells = std::max(cells, cell_count(members.size()));
+        Change& change =
+            changes_.emplace_back(Change{step.kind, {joining}, {}, cells, cell_of(joining, cells)});
         for (const NodeId node : members) {
-          if (cell_of(node, cells_) == change.cell) change.seats.push_back({node, rack_of(node)});
+          if (cell_of(node, cells) == change.cell) change.seats.push_back({node, rack_of(node)});
         }
       }
       continue;
     }
-    Change& change = changes_.emplace_back(Change{step.kind, nodes, step.disks});
-    change.cells.resize(cells_);
+    Change& change = changes_.emplace_back(Change{step.kind, nodes, step.disks, cells});
+    change.cells.resize(cells);
     for (const NodeId node : members) {
       if (std::ranges::binary_search(nodes, node)) continue;
       change.seats.push_back({node, rack_of(node), std::ranges::binary_search(step.avoided, node)});
-      change.cells[cell_of(node, cells_)].push_back(change.seats.back());
+      change.cells[cell_of(node, cells)].push_back(change.seats.back());
     }
     if (step.kind == Kind::leave) std::ranges::for_each(nodes, [&](NodeId node) { members.erase(node); });
   }
@@ -61,7 +66,7 @@ const Layout::DiskSet* Steps::advance(Stripe& stripe) const {
   for (Holders& holders = stripe.holders; stripe.steps_done < changes_.size(); ++stripe.steps_done) {
     switch (const Change& change = changes_[stripe.steps_done]; change.kind) {
       case Kind::join:
-        if (cell_of(holders[0], cells_) == change.cell) join(change, stripe);
+        join_cell(change, stripe);
         break;
       case Kind::leave:
         replace_holders(change, stripe);
@@ -70,8 +75,8 @@ const Layout::DiskSet* Steps::advance(Stripe& stripe) const {
         if (holders.contains(change.nodes[0])) return &change.disks;
         break;
       case Kind::add_third:
-        holders[2] =
-            draw(change, key_of(stripe, 2, kAnyNode), cell_of(holders[0], cells_), holders.first_two());
+        holders[2] = draw(change, key_of(stripe, 2, kAnyNode), cell_of(holders[0], change.cell_count),
+                          holders.first_two());
         break;
       case Kind::drop_third:
         drop_third(holders);
@@ -84,6 +89,19 @@ const Layout::DiskSet* Steps::advance(Stripe& stripe) const {
 void Steps::branch(Stripe& stripe, bool on_disks) const {
   if (on_disks) replace_holders(changes_[stripe.steps_done], stripe);
   ++stripe.steps_done;
+}
+
+// Since a split, a stripe's holders may be in different cells. The node then takes a copy only if its partner
+// is to be one of its own cell.
+void Steps::join_cell(const Change& change, Stripe& stripe) const {
+  const auto in_cell = [&](NodeId node) { return cell_of(node, change.cell_count) == change.cell; };
+  if (change.cell_count == first_cells_) {
+    if (in_cell(stripe.holders[0])) join(change, stripe);
+  } else if (std::ranges::any_of(stripe.holders, in_cell)) {
+    Stripe joined = stripe;
+    join(change, joined);
+    if (in_cell(joined.holders[joined.holders[0] == change.nodes[0] ? 1 : 0])) stripe = joined;
+  }
 }
 
 // The node takes its share of the cell's cubes, and of the other copies of cubes that other racks hold. It
@@ -117,7 +135,9 @@ void Steps::replace_holders(const Change& change, Stripe& stripe) const {
     if (stays(holders[copy])) continue;
     std::array<NodeId, Holders::kMaxCopies> staying{};
     auto* const end = std::ranges::copy_if(holders, staying.data(), stays).out;
-    holders[copy] = draw(change, key_of(stripe, copy, holders[copy]), cell_of(holders[copy], cells_),
+    const NodeId neighbour =
+        change.cell_count > first_cells_ && end != staying.data() ? staying[0] : holders[copy];
+    holders[copy] = draw(change, key_of(stripe, copy, holders[copy]), cell_of(neighbour, change.cell_count),
                          {staying.data(), end});
   }
 }

@@ -38,19 +38,21 @@ class Steps {
     Layout::Step::Kind kind{};
     std::vector<NodeId> nodes{};
     Layout::DiskSet disks{};
+    std::uint32_t cell_count = 0;            // At this step. See the constructor.
     std::uint32_t cell = 0;                  // Of a node that joins.
     std::vector<Seat> seats{};               // The nodes that may take a copy. For a join, those of its cell.
     std::vector<std::vector<Seat>> cells{};  // The same by cell, unless it is a join.
   };
 
   [[nodiscard]] std::uint64_t rack_of(NodeId node) const;
+  void join_cell(const Change& change, Stripe& stripe) const;
   void join(const Change& change, Stripe& stripe) const;
   void replace_holders(const Change& change, Stripe& stripe) const;
   void drop_third(Holders& holders) const;
   [[nodiscard]] NodeId draw(const Change& change, std::uint64_t key, std::uint32_t cell,
                             std::span<const NodeId> staying) const;
 
-  std::uint32_t cells_;
+  std::uint32_t first_cells_;          // Those of the deal.
   std::vector<Layout::Member> racks_;  // Of every node that is or was a member, by node.
   std::vector<Change> changes_;
 };

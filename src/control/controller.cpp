@@ -426,7 +426,8 @@ void Controller::rouse_workers() {
     std::list<Loop>& workers = workers_[pool];
     const std::size_t wanted = queue_.workers_wanted(pool);
     if (wanted > 0) std::ranges::for_each(workers, &Loop::wake);
-    while (workers.size() < wanted) workers.emplace_back(context_.runtime, [this, pool] { return work(pool); });
+    while (workers.size() < wanted)
+      workers.emplace_back(context_.runtime, [this, pool] { return work(pool); });
   }
 }
 

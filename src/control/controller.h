@@ -73,12 +73,12 @@ class Controller {
   OrphanScan orphan_scan_;
   Rollout rollout_;
   JobQueue queue_;
-  SharedRead<Result<Assurance>> assurance_;  // About no name, for searches.
-  Time last_company_;                        // The heartbeat's own.
-  std::optional<ClockComparison> clocks_;    // The same.
-  std::string last_refusal_;                 // The inspector's own.
+  SharedRead<Result<Assurance>> assurance_;            // About no name, for searches.
+  Time last_company_;                                  // The heartbeat's own.
+  std::optional<ClockComparison> clocks_;              // The same.
+  std::string last_refusal_;                           // The inspector's own.
   std::map<JobQueue::Pool, std::list<Loop>> workers_;  // The planner's own. It starts them as jobs come.
-  std::list<Loop> loops_;  // Last, so that they end first.
+  std::list<Loop> loops_;                              // Last, so that they end first.
 };
 
 }  // namespace microtome::control

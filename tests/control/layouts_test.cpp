@@ -140,10 +140,10 @@ TEST(Layouts, VersionsComeToOneLayoutThoughANodeWasDownForAnIngest) {
   });
 }
 
-TEST(Layouts, CubesAreDealtAgainOnlyWhenTheNodesHaveDoubledAndFillAnotherCell) {
+TEST(Layouts, StripedCubesAreDealtAgainOnlyWhenTheNodesHaveDoubledAndFillAnotherCell) {
   play(4, [](Stage& stage) {
     stage.start_all();
-    stage.ingest("a");
+    ingest_striped(stage, "a");
     for (NodeId node = 4; node < 24; ++node) {
       EXPECT_EQ(layout_of(stage, "a").initial_nodes.size(), 4);
       stage.world.start(node);
@@ -156,18 +156,31 @@ TEST(Layouts, CubesAreDealtAgainOnlyWhenTheNodesHaveDoubledAndFillAnotherCell) {
   });
 }
 
+// How many of its shares of the first scan are copied when the 24th node joins.
+double shares_moved_by_the_24th(Stage& stage, const catalog::ScanRecord& record) {
+  for (NodeId node = 4; node < 23; ++node) stage.world.start(node);
+  stage.clock.sleep(60s);
+  const double before = stage.status().at("repair").at("copied_extents");
+  stage.world.start(23);
+  stage.clock.sleep(130s);
+  EXPECT_EQ(layout_of(stage, "a").members.size(), 24);
+  expect_exact_shares(stage, "a");
+  const double moved = stage.status().at("repair").at("copied_extents").get<double>() - before;
+  return moved / (2.0 * geometry::extent_count(record.shape()) / 24);
+}
+
 TEST(Layouts, TheNodeThatFillsAnotherCellMovesOnlyItsShare) {
   play(4, [](Stage& stage) {
     stage.start_all();
-    const std::size_t share = 2 * geometry::extent_count(stage.ingest("a").shape()) / 24;
-    for (NodeId node = 4; node < 23; ++node) stage.world.start(node);
-    stage.clock.sleep(60s);
-    const std::size_t before = stage.status().at("repair").at("copied_extents");
-    stage.world.start(23);
-    stage.clock.sleep(60s);
-    EXPECT_EQ(layout_of(stage, "a").members.size(), 24);
-    const std::size_t moved = stage.status().at("repair").at("copied_extents").get<std::size_t>() - before;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(moved, 4 * share), "moved");
+    EXPECT_LE(shares_moved_by_the_24th(stage, stage.ingest("a")), 4);
+  });
+}
+
+TEST(KnownIssues, TheNodeThatFillsAnotherCellMovesOnlyItsShareOfAStripedScan) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    const double moved = shares_moved_by_the_24th(stage, ingest_striped(stage, "a"));
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(moved, 4), "moved");
   });
 }
 

@@ -1,7 +1,9 @@
 // The rule of layouts of format 4.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "catalog/layout_changes.h"
@@ -90,6 +92,46 @@ TEST_P(StepsOfCubes, KeepTheNodesEvenlyLoaded) {
         EXPECT_NEAR(load, 1, 0.12) << "node " << node << ", " << racks << " racks, " << copies << " copies";
     }
   }
+}
+
+// The mean number of nodes with which a node shares extents of many scans.
+double partners_of(const Layout& layout) {
+  std::set<std::pair<NodeId, NodeId>> pairs;
+  for (VersionId id = 0; id < 100; ++id) {
+    const Placement placement(layout, mix64(id), kShape);
+    for (ExtentId extent = 0; extent < geometry::extent_count(kShape); extent += 3) {
+      const Holders holders = placement.holders(extent);
+      pairs.insert(std::minmax(holders[0], holders[1]));
+    }
+  }
+  return 2 * static_cast<double>(pairs.size()) / static_cast<double>(layout.members.size());
+}
+
+double fullest_of(const Layout& layout) { return std::ranges::max(loads(layout) | std::views::values); }
+
+TEST(Steps, SplitTheCellsOfWholeCubesAsTheNodesGrowAndMoveOnlyEachNewNodesShare) {
+  for (const std::uint32_t racks : {0, 1, 2, 3, 5, 12}) {
+    for (const std::size_t copies : {2, 3}) {
+      SCOPED_TRACE(fmt::format("{} racks, {} copies", racks, copies));
+      Layout layout = fresh(12, racks, copies, true);
+      for (NodeId node = 12; node < 120; ++node) {
+        const Layout before = layout;
+        add_nodes(layout, std::array{Layout::Member{node, rack_of(node, racks)}}, true);
+        if (node % 24 == 23) EXPECT_TRUE(std::ranges::includes(std::set{node}, with_more(layout, before)));
+      }
+      EXPECT_FALSE(layout.outgrown());
+      remove_nodes(layout, std::array<NodeId, 4>{0, 13, 50, 70}, {});
+      EXPECT_LT(partners_of(layout), 35);
+      if (racks != 2 || copies != 3) EXPECT_LT(fullest_of(layout), 1.5);
+    }
+  }
+}
+
+TEST(KnownIssues, ThreeCopiesInTwoRacksStayEvenAsTheNodesGrowTenfold) {
+  Layout layout = fresh(12, 2, 3, true);
+  for (NodeId node = 12; node < 120; ++node)
+    add_nodes(layout, std::array{Layout::Member{node, rack_of(node, 2)}}, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fullest_of(layout), 1.5), "fullest_of");
 }
 
 TEST_P(StepsOfCubes, AHandOverMovesTheExtentsOfOneDiskToTheWholeCell) {

@@ -93,17 +93,16 @@ Layout Planner::wanted(const Layout& layout, const Situation& situation, const L
                     std::ranges::count_if(layout.nodes(), [&](NodeId node) { return !is_gone(node); }));
   if (copies < 2 || too_few) return layout;
 
-  const bool outgrown = Layout{members, layout.initial_nodes}.outgrown();
-  const bool deals = reshapes && (situation.new_home || outgrown || (copies > 2 && !layout.has_cubes()));
-  if (!deals) {
-    Layout next = stepped(layout, members, copies, limits);
-    if (reshapes) {
-      follow_racks(next);
-      for (const NodeId node : situation.refillable) {
-        if (!limits.avoided.contains(node)) catalog::take_back(next, node);
-      }
+  const bool deals = reshapes && (situation.new_home || (copies > 2 && !layout.has_cubes()));
+  Layout next = deals ? Layout() : stepped(layout, members, copies, limits);
+  if (!deals && reshapes) {
+    follow_racks(next);
+    for (const NodeId node : situation.refillable) {
+      if (!limits.avoided.contains(node)) catalog::take_back(next, node);
     }
-    catalog::settle_steps(next);
+  }
+  catalog::settle_steps(next);
+  if (!deals && !(reshapes && next.outgrown())) {
     // A lost node that holds nothing of the version stays in its layout until something else changes.
     Layout without_lost = layout;
     std::vector<NodeId> lost = layout.nodes();

@@ -82,7 +82,8 @@ class Jobs::Place {
   Planner::Limits limits_;
   catalog::Layout target_;
   std::optional<Stall> stall_;
-  std::optional<std::uint64_t> confirmed_;  // A digest of the circumstances in which `target_` was last wanted.
+  std::optional<std::uint64_t>
+      confirmed_;          // A digest of the circumstances in which `target_` was last wanted.
   Duration announcing_{};  // With the claims.
   Duration switching_{};
 };
