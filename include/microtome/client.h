@@ -99,6 +99,7 @@ struct ScanPage {
   std::optional<std::int64_t> mark{};
   // Names up to `after` that a rename has touched since the page before, each with the rows that it now has.
   std::map<std::string, std::vector<ScanInfo>> revised{};
+  std::vector<std::string> marked{};  // The names of those of its scans that have, or once had, marks.
 };
 
 // Adds a page to the rows of those before it, and sets `options` for the next. A scan that is renamed between
@@ -177,6 +178,11 @@ struct StatisticsOptions;
 struct Pick;  // These three are in render.h.
 struct Rendering;
 struct RenderOptions;
+struct Mark;  // These five are in marks.h.
+struct MarkChange;
+struct MarkChangeOptions;
+struct MarkList;
+struct MarkListOptions;
 
 // One viewer: its own connections, credits, thread and version floor. Every method is thread-safe.
 // Once any method has shown version N of a scan, none shows an older one.
@@ -248,6 +254,12 @@ class Client {
   Result<Rendering> render(const std::string& name, const RenderOptions& options);
   // The point that one pixel of that view shows.
   Result<Pick> pick(const std::string& name, const RenderOptions& options, double column, double row);
+
+  Result<MarkList> marks(const std::string& name, const MarkListOptions& options);
+  // Gives the marks' new states, once those are as safe as the scan. Up to 256 changes of 128 KiB in all are
+  // made together or not at all, and more in several such steps. A change with an id can safely be repeated.
+  Result<std::vector<Mark>> change_marks(const std::string& name, const std::vector<MarkChange>& changes,
+                                         const MarkChangeOptions& options);
 
   // Reads the slice connections no faster than this, as a slow viewer would. 0 stops reading.
   void limit_reading(double bytes_per_s = std::numeric_limits<double>::infinity());

@@ -69,7 +69,7 @@ Result<> set_rights(Grant& token, const std::vector<std::string>& scopes,
   const bool manages = std::ranges::count(own, everything) > 0;
   if (manages) own = {everything};
   const bool plain = manages || (groups.empty() && own.size() == 1 && own[0].role != wire::Role::add &&
-                                 !names_sign_on(scopes[0]));
+                                 own[0].role != wire::Role::mark && !names_sign_on(scopes[0]));
   token.role = plain ? name_of(own[0].role) : "";
   token.prefix = plain ? own[0].prefix : "";
   token.scopes = plain ? std::vector<std::string>() : scopes;

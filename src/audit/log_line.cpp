@@ -38,14 +38,15 @@ std::optional<std::int64_t> unix_ms_of(const std::string& text) {
 
 // A deed about a scan is some words, the scan's name, and a rest. The words are the action, unless they are
 // here.
-const std::map<std::string_view, const char*> kActions{{"gave the name", "renamed"},
-                                                       {"lifted the protection of", "unprotected"},
-                                                       {"made a link to", "linked"},
-                                                       {"removed the drafts of", "discarded"},
-                                                       {"lost a race for", "retracted"}};
+const std::map<std::string_view, const char*> kActions{
+    {"gave the name", "renamed"},        {"lifted the protection of", "unprotected"},
+    {"made a link to", "linked"},        {"read the marks of", "read-marks"},
+    {"restored the marks of", "marked"}, {"removed the drafts of", "discarded"},
+    {"lost a race for", "retracted"}};
 
 bool is_use(std::string_view action) {
-  constexpr std::array kUses{"listed", "opened", "viewed", "copied", "linked", "refused", "audited"};
+  constexpr std::array kUses{"listed", "opened",  "viewed",  "copied",
+                             "linked", "refused", "audited", "read-marks"};
   return std::ranges::count(kUses, action) > 0;
 }
 

@@ -1,4 +1,5 @@
 #include "backup/copy.h"
+#include "backup/marks.h"
 #include "backup/origin.h"
 #include "backup/tidy.h"
 
@@ -36,7 +37,7 @@ class Run {
   }
 
   Result<> run() {
-    known_.listed = MT_TRY(job_.list());
+    known_.listed = MT_TRY(job_.list(&marked_));
     Result<> origin = save_origin(job_, known_.listed);
     if (options_.prune) {  // The new copies may need the room.
       MT_TRY(survey());
@@ -62,7 +63,7 @@ class Run {
  private:
   Result<> survey() {
     known_.states = MT_TRY(ask_states(job_, known_.listed));
-    known_.listed = MT_TRY(job_.list());
+    known_.listed = MT_TRY(job_.list(&marked_));
     return {};
   }
 
@@ -125,7 +126,8 @@ class Run {
         (listed != known_.listed.end() && job_.folder.copy_of(listed->second) == copy))
       return {};
     if (std::error_code error; !in_force && !exists(copy, error) && !error) return {};
-    const Result<> sound = check_copy(job_, scan, copy);
+    Result<> sound = check_copy(job_, scan, copy);
+    if (sound) sound = check_marks(copy);
     MT_TRY(job_.check_stop());
     if (sound) return {};
     job_.report({scan.name, Kind::failed, 0,
@@ -174,6 +176,9 @@ class Run {
       return !is_finished(other) && (held || !other.native().starts_with(copy.native()));
     }));
     if (!held) MT_TRY(make_copy(job, scan, copy));
+    const Path earlier = record.scan ? job.folder.copy_of(*record.scan) : copy;
+    if (marked_.contains(scan.name) || has_marks(copy) || has_marks(earlier))
+      MT_TRY(save_marks(job, scan, earlier, options_.verify));
     MT_TRY(job.folder.write(next));
     if (const std::scoped_lock lock(mutex_); !held || !trusted) known_.checked.insert(copy);
     if (held) return Outcome{scan.name, Kind::skipped, scan.version};
@@ -230,6 +235,7 @@ class Run {
   Job job_;
   const BackupOptions& options_;
   Evidence known_;
+  std::set<std::string> marked_;     // The names that were listed with marks.
   std::mutex mutex_;                 // Guards `known_.checked`.
   std::set<std::string> relied_on_;  // The homes and the voxels of the copies that may be pruned.
 };

@@ -182,6 +182,9 @@ Result<> make_copy(const Job& job, const ScanInfo& scan, const Path& copy) {
   if (!made && made.error().code == Code::internal)
     std::ignore = delete_copies(home, std::not_fn(is_finished));
   if (!made || !replaces) return made;
+  // They may include some that the cluster lacks.
+  if (const auto marks = Folder::marks_of(copy); marks && !marks->marks.empty())
+    MT_TRY(job.folder.write(fresh, *marks));
   MT_TRY(delete_copies(home, [&](const Path& other) { return other == copy; }));
   if (::rename(fresh.c_str(), copy.c_str()) != 0) return fail_errno(Code::internal, copy.string());
   return sync_folder(home);

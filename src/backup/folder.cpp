@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr int kFormat = 1;
 // Keeps out release 0.7, which takes a record with frames for a damaged one, and with `--verify` empties it.
+// It would also restore no marks, and prune them.
 constexpr int kFormatOfLevel2 = 2;
 constexpr const char* kLabel = "microtome-backup.json";
 constexpr const char* kOrigin = "cluster.json";
@@ -156,6 +157,20 @@ Result<Origin> Folder::origin() const {
 }
 
 Result<> Folder::write(const Origin& origin) const { return write_checked(path_ / kOrigin, origin); }
+
+Result<SavedMarks> Folder::marks_of(const Path& copy) {
+  return has_marks(copy) ? read_checked<SavedMarks>(marks_in(copy)) : SavedMarks();
+}
+
+Result<> Folder::write(const Path& copy, const SavedMarks& marks) const {
+  MT_TRY(raise_format(path_ / kLabel, lock_));
+  return write_checked(marks_in(copy), marks);
+}
+
+bool has_marks(const Path& copy) {
+  std::error_code error;
+  return exists(marks_in(copy), error) || error;
+}
 
 Result<std::vector<Path>> copies_in(const Path& home) {
   static const std::regex kCopy(R"(v[0-9]{1,19}-[0-9a-f]{8}\.zarr(\.new)?(\.part|\.planes.*)?)");

@@ -4,6 +4,7 @@
 //   cluster.json
 //   NAME-HASH/scan.json
 //   NAME-HASH/vVERSION-CRC.zarr
+//   NAME-HASH/vVERSION-CRC.zarr/marks.json
 //
 // A copy counts once the record names it, so replacing the record is the one step that changes a backup.
 #pragma once
@@ -14,7 +15,7 @@
 #include <vector>
 
 #include "base/files.h"
-#include "base/json.h"
+#include "catalog/marks.h"
 
 namespace microtome::backup {
 
@@ -55,6 +56,12 @@ struct Origin {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Origin, cluster_id, pseudonym_key, former_imports,
                                                 former_pseudonym_keys, revocations, groups, session_ends)
 
+struct SavedMarks {
+  std::uint64_t lineage = 0;  // See catalog::ScanRecord.
+  std::vector<Mark> marks{};  // Removed ones too.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedMarks, lineage, marks)
+
 // It holds a lock, which keeps other commands from writing the backup, or from reading one that is written.
 class Folder {
  public:
@@ -84,6 +91,10 @@ class Folder {
   [[nodiscard]] Result<Origin> origin() const;
   [[nodiscard]] Result<> write(const Origin& origin) const;
 
+  // The same for a copy's marks, which are none if it has no such file.
+  [[nodiscard]] static Result<SavedMarks> marks_of(const Path& copy);
+  [[nodiscard]] Result<> write(const Path& copy, const SavedMarks& marks) const;
+
  private:
   Folder(Path path, Fd lock) : path_(std::move(path)), lock_(std::move(lock)) {}
   static Result<Folder> open(const Path& path, bool writing);
@@ -104,6 +115,9 @@ std::string voxels_of_copy(const Path& copy);
 // disk. The cache keeps what a failed write never stored, and hides what has rotted since.
 Result<> uncache(const Path& path);
 Path record_in(const Path& home);
+inline Path marks_in(const Path& copy) { return copy / "marks.json"; }
+// False only if it certainly has none.
+bool has_marks(const Path& copy);
 
 // Deletes the copies in a home that `doomed` picks. Nothing else there is touched.
 Result<> delete_copies(const Path& home, const std::function<bool(const Path&)>& doomed);

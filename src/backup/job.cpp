@@ -10,12 +10,13 @@ constexpr std::size_t kMostAtOnce = 8;
 
 }  // namespace
 
-Result<Scans> Job::list() const {
+Result<Scans> Job::list(std::set<std::string>* marked) const {
   Scans scans;
   ListOptions options;
   std::vector<ScanInfo> all;
   for (bool more = true; more;) {
     ScanPage page = MT_TRY(client.list(options));
+    if (marked != nullptr) marked->insert(page.marked.begin(), page.marked.end());
     more = add_page(all, std::move(page), options);
   }
   for (const ScanInfo& scan : all) scans.emplace(scan.name, scan);

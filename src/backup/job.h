@@ -32,8 +32,8 @@ struct Job {
   std::function<void(const Outcome&)> report;  // Called by one thread at a time.
   std::function<void(const std::string&)> warn;
 
-  // Every scan that the token may read, by name.
-  [[nodiscard]] Result<Scans> list() const;
+  // Every scan that the token may read, by name. It adds the names of those with marks to `marked`.
+  [[nodiscard]] Result<Scans> list(std::set<std::string>* marked = nullptr) const;
   // Fails as `superseded` once told to stop.
   [[nodiscard]] Result<> check_stop() const;
 

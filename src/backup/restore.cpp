@@ -1,5 +1,6 @@
 #include "backup/copy.h"
 #include "backup/history.h"
+#include "backup/marks.h"
 #include "backup/origin.h"
 #include "client/voxel_summary.h"
 
@@ -175,8 +176,8 @@ Result<std::map<Path, Saved>> find_saved(const Job& job, const RestoreOptions& o
   return homes;
 }
 
-Result<Outcome> restore_name(const RestoreOptions& options, const Copies& copies, const Saved& saved,
-                             const ScanInfo* current, const Job& job) {
+Result<Outcome> restore_voxels(const RestoreOptions& options, const Copies& copies, const Saved& saved,
+                               const ScanInfo* current, const Job& job) {
   const Result<Record>& record = saved.record;
   if (current != nullptr && !options.replace) {
     if (record && record->scan &&
@@ -198,6 +199,18 @@ Result<Outcome> restore_name(const RestoreOptions& options, const Copies& copies
   // The name may have been taken since the listing, as by the last commit of a restore that was killed.
   const Result<ScanInfo> now = job.client.open(record->name);
   return now ? restore_present(job, options, *record, saved.copy, *now) : restored;
+}
+
+Result<Outcome> restore_name(const RestoreOptions& options, const Copies& copies, const Saved& saved,
+                             const ScanInfo* current, const Job& job) {
+  Outcome outcome = MT_TRY(restore_voxels(options, copies, saved, current, job));
+  if (outcome.version == 0 || saved.copy.empty()) return outcome;
+  if (saved.record->removed && options.names.empty() && outcome.kind != Kind::copied) return outcome;
+  const bool stored = outcome.kind == Kind::copied && (current == nullptr || options.replace);
+  const auto marks = restore_marks(job, saved.record->scan.value(), saved.copy, saved.name, stored);
+  if (!marks) return fail(marks.error().code, "its marks were not restored: {}", marks.error().message);
+  if (*marks == 0 || outcome.kind == Kind::copied) return outcome;
+  return Outcome{saved.name, Kind::copied, outcome.version, fmt::format("it lacked {} of its marks", *marks)};
 }
 
 }  // namespace

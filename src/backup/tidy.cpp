@@ -55,13 +55,13 @@ class Tidier {
     });
   }
 
-  // Whether this cluster had the version and ended it, or else still has its voxels.
+  // Whether this cluster had the version and ended it, or else still has its voxels and it has no marks.
   [[nodiscard]] bool has_ended(const Record& record, const catalog::NameState& state,
                                const Path& copy) const {
     const std::uint64_t version = version_of_copy(copy);
     const bool left = version < state.version || version == state.removed_version;
     const bool proven = left && had(state, version) && !record.foreign.contains(copy.filename());
-    return (proven || !heirs_of(copy).empty()) && is_settled(record, state, copy);
+    return (proven || (!heirs_of(copy).empty() && !has_marks(copy))) && is_settled(record, state, copy);
   }
 
   // The copies that stay in its place must have been read by this run.

@@ -136,6 +136,7 @@ class AnyNodeDirectory final : public Directory {
     ScanPage page{MT_TRY(field<std::vector<ScanInfo>>(reply, "scans")), MT_TRY(field<bool>(reply, "more"))};
     if (reply->contains("mark")) page.mark = MT_TRY(field<std::int64_t>(reply, "mark"));
     if (reply->contains("revised")) page.revised = MT_TRY(field<decltype(page.revised)>(reply, "revised"));
+    if (reply->contains("marked")) page.marked = MT_TRY(field<decltype(page.marked)>(reply, "marked"));
     return page;
   }
 

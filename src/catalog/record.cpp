@@ -67,6 +67,8 @@ void to_json(Json& out, const ScanRecord& record) {
   if (record.renames > 0) out["renames"] = record.renames;
   if (record.withheld_levels > 0) out["withheld_levels"] = record.withheld_levels;
   if (!record.pass.empty()) out["pass"] = record.pass;
+  if (record.inherited_lineage != 0) out["lineage"] = record.inherited_lineage;
+  if (record.has_marks) out["has_marks"] = true;
 }
 
 void from_json(const Json& in, ScanRecord& record) {
@@ -79,6 +81,8 @@ void from_json(const Json& in, ScanRecord& record) {
   record.renames = in.value("renames", 0U);
   record.withheld_levels = in.value("withheld_levels", 0U);
   record.pass = in.value("pass", "");
+  record.inherited_lineage = in.value("lineage", std::uint64_t{0});
+  record.has_marks = in.value("has_marks", false);
 }
 
 Json description_of(const ScanRecord& record) {

@@ -24,8 +24,12 @@ struct ScanRecord {
   std::uint32_t renames = 0;  // From the first on, `nonce` is the id itself, and nothing tells the old name.
   // Levels that are stored and not offered, because they were made for the other value of `labels`.
   std::uint32_t withheld_levels = 0;
-  std::string pass{};  // See `add_pass`. It is never stored.
+  std::string pass{};                   // See `add_pass`. It is never stored.
+  std::uint64_t inherited_lineage = 0;  // Or 0 if it begins one.
+  bool has_marks = false;               // Its lineage has, or once had, marks.
 
+  // Stands for the scan through its replacements, corrections and renames. Marks belong to it.
+  [[nodiscard]] std::uint64_t lineage() const { return inherited_lineage != 0 ? inherited_lineage : id(); }
   [[nodiscard]] const std::string& stored_name() const { return stored_as.empty() ? info.name : stored_as; }
   [[nodiscard]] VersionId id() const { return renames > 0 ? nonce : version_id(stored_name(), nonce); }
   // What a reader sends to a node beside the nonce. See `identify`.

@@ -13,7 +13,7 @@ struct GrantOptions {
 
   void declare(CLI::App& app) {
     app.add_option("--role", role, "What it may do under each --prefix; read by default")
-        ->check(CLI::IsMember({"metrics", "add", "read", "ingest", "admin"}));
+        ->check(CLI::IsMember({"metrics", "add", "read", "mark", "ingest", "admin"}));
     app.add_option("--prefix", prefixes, "Only scans whose names start with this; may be repeated")
         ->allow_extra_args(false);
     app.add_option("--grant", grants, "ROLE:PREFIX, for a role that differs by prefix; may be repeated")

@@ -14,6 +14,7 @@
 #include "control/services/admin_service.h"
 #include "control/services/former_imports.h"
 #include "control/services/maintenance_service.h"
+#include "control/services/mark_service.h"
 #include "control/services/scan_service.h"
 
 namespace microtome::control {
@@ -82,6 +83,7 @@ class NodeAgent final : public Agent {
     serve_scans(router, relayed_);
     serve_ingests(router, relayed_, relayed_kv_, options.spread_bytes);
     serve_edits(router, relayed_);
+    serve_marks(router, relayed_);
     serve_former_imports(router, relayed_, options.token_prefixes);
     serve_pseudonym_key(router, context_);
     serve_admin(router, context_, election_);

@@ -4,6 +4,7 @@
 
 #include "gateway/asset_reply.h"
 #include "gateway/dicomweb/routes.h"
+#include "gateway/mark_routes.h"
 #include "gateway/presentation_routes.h"
 #include "gateway/render_route.h"
 #include "gateway/scan_routes.h"
@@ -37,6 +38,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/scans/{name}/link", link_to_scan},
     {"/v1/scans/{name}/present", begin_presentation},
     {"/v1/scans/{name}/render", render_scan},
+    {"/v1/scans/{name}/marks", list_marks},
+    {"/v1/scans/{name}/marks/change", change_marks},
     {"/v1/scans/{name}/stats", measure_scan},
     {"/v1/scans/{name}/watch", watch_box},
     {"/v1/scans/{name}", describe_scan},

@@ -88,6 +88,8 @@ class User : private wire::Rpc, public std::enable_shared_from_this<User> {
   [[nodiscard]] const std::shared_ptr<const wire::Caller>& caller() const { return caller_; }
   // Its calls carry the token.
   wire::Rpc& rpc() { return *this; }
+  // For one request. Its calls carry the token too.
+  std::unique_ptr<catalog::Directory> directory(const CallOptions& call) { return directory_->within(call); }
   // As account_of gives it. Call it only once `check` has passed.
   const std::string& account();
 

@@ -44,6 +44,9 @@ struct Commons {
   Pool measurers{8};
   Turns renderings{16, 1};  // Likewise.
   Pool renderers{16};
+  Pool mark_reads{16};
+  Pool mark_changes{16};
+  Pool region_changes{8};  // They read voxels, and so can take long.
   Pool lookouts{8};
   Pool rebuilders{4};  // Of the lost extents of downloads.
   Reach reach{*cluster.lanes(Weight::light).front().engine, cluster.seeds()};

@@ -144,6 +144,7 @@ awaitable<Reply> answer_parsed(const HttpRequest* message, Result<Request> reque
   if (!request) co_return error_reply(request.error());
   const bool secure = guest->secure || boost::istarts_with((*message)["X-Forwarded-Proto"], "https");
   request->site = (secure ? "https://" : "http://") + std::string((*message)[http::field::host]);
+  request->posted = message->method() == http::verb::post;
   request->accept = (*message)[http::field::accept];
   request->accept_encoding = (*message)[http::field::accept_encoding];
   const std::string_view range = (*message)[http::field::range];

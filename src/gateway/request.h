@@ -15,6 +15,7 @@ struct Request {
   std::vector<std::string> path;  // Decoded segments.
   Params params;
   std::string token;
+  bool posted = false;
   bool by_link = false;  // The token was in the path.
   std::string site;      // The gateway's URL, as the caller reached it.
   std::string accept;

@@ -11,10 +11,10 @@
 
 namespace microtome::wire {
 
-// From `read` on, each role may do all that the ones before it may, except that `read` stores nothing. `add`
-// may call only the methods that rights.cpp lists for it.
-enum class Role : std::uint8_t { metrics, add, read, ingest, admin, node };
-inline constexpr std::array<std::string_view, 6> kRoleNames{"metrics", "add",   "read",
+// From `read` on, each role may do all that the ones before it may, except that `read` and `mark` store no
+// scan. `add` may call only the methods that rights.cpp lists for it.
+enum class Role : std::uint8_t { metrics, add, read, mark, ingest, admin, node };
+inline constexpr std::array<std::string_view, 7> kRoleNames{"metrics", "add",   "read", "mark",
                                                             "ingest",  "admin", "node"};
 inline std::string_view name_of(Role role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
 

@@ -6,6 +6,7 @@ A new call or route needs a row in CALLS, OF_A_SCAN or ROUTES.
 import json
 import struct
 import time
+from urllib.parse import quote
 
 import protocol
 import pytest
@@ -13,7 +14,7 @@ from conftest import wait_until
 from test_gateway import LAYER
 from web import Gateway
 
-LADDER = ["metrics", "add", "read", "ingest", "admin", "node"]
+LADDER = ["metrics", "add", "read", "mark", "ingest", "admin", "node"]
 
 # The calls that name no scan, by the least role. They concern the whole cluster, or filter their answers.
 CALLS = {
@@ -48,10 +49,12 @@ CHANGES = dict.fromkeys(("affine", "space", "spacing_mm", "labels")) | {"tags": 
 OF_A_SCAN = {
     "presentation.begin": ("read", NAME | {"version": 1, "life_s": 3600}),
     "scan.hints": ("read", {"names": ["a"]}),
+    "scan.marks": ("read", NAME),
     "scan.open": ("read", NAME),
     "scan.state": ("read", NAME),
     "token.link": ("read", NAME | {"version": 1, "life_s": 3600}),
     "version.lacks": ("read", {"scan": "a", "nonce": 1}),
+    "scan.mark": ("mark", NAME | {"changes": []}),
     "draft.remove": ("ingest", NAME),
     "draft.save": ("ingest", INGEST),
     "ingest.abandon": ("ingest", INGEST),
@@ -72,6 +75,7 @@ OF_A_SCAN = {
     ),
     "scan.remove": ("ingest", NAME | {"version": 9}),
     "scan.version": ("ingest", NAME),
+    "scan.restore_marks": ("admin", NAME),
     "scan.reserve": ("admin", NAME | {"up_to": 0}),
 }
 LEAST = {method: role for role, methods in CALLS.items() for method in methods.split()}
@@ -104,6 +108,11 @@ ROUTES = {
     "/v1/scans/{name}/export": ("reader", "format=nii"),
     "/v1/scans/{name}/levels": ("reader", ""),
     "/v1/scans/{name}/link": ("reader", ""),
+    "/v1/scans/{name}/marks": ("lister", ""),
+    "/v1/scans/{name}/marks/change": (
+        "marker",
+        'changes=[{"do":"undo","id":"0000000000000000","revision":1}]',
+    ),
     "/v1/scans/{name}/present": ("lister", ""),
     "/v1/scans/{name}/render": ("reader", "viewport=8,8"),
     "/v1/scans/{name}/slice": ("reader", "normal=0,0,1"),
@@ -254,6 +263,10 @@ def is_served(gateway, path, query, token):
             answer = stream.greeting if "error" in stream.greeting else stream.slice("a", **LAYER)
             assert "pixels" in answer or answer["error"] == "denied", answer
             return "pixels" in answer
+    if path.endswith("/change"):  # There is no such mark.
+        status = gateway.get(f"{path.format(name='a')}?{quote(query, '=')}", token, "POST").status
+        assert status in (404, 401, 403), (path, status)
+        return status == 404
     status = gateway.get(f"{path.format(name='a', version=1)}?{query}", token).status
     served = 409 if path.endswith("/watch") else 200
     assert status in (served, 401, 403), (path, status)
@@ -268,6 +281,7 @@ def test_a_route_needs_the_role_on_its_scan(cluster, tokens, credential):
         "anyone": True,
         "any role": bool(anywhere),
         "any role on scans": bool(anywhere - {"metrics"}),
+        "marker": bool(here - {"metrics", "add", "read"}),
         "lister": bool(here - {"metrics", "add"}),
         "reader": bool(here - {"metrics", "add"}) or credential == "link",
     }

@@ -67,6 +67,10 @@ std::vector<const catalog::ScanRecord*> CommitRecord::stored() const {
   return records;
 }
 
+bool CommitRecord::continues(std::uint64_t lineage) const {
+  return std::ranges::count(stored(), lineage, &catalog::ScanRecord::lineage) > 0;
+}
+
 void CommitRecord::admit() {
   if (record) return;
   vacant_after = version;
@@ -121,6 +125,8 @@ void for_optional_fields(auto& commit, const auto& visit) {
   visit("vacant_after", commit.vacant_after);
   visit("renaming_to", commit.renaming_to);
   visit("renaming_from", commit.renaming_from);
+  visit("ended_lineages", commit.ended_lineages);
+  visit("sheet", commit.sheet);
 }
 
 }  // namespace

@@ -106,6 +106,8 @@ struct CommitRecord {
   std::uint64_t vacant_after = 0;               // The name's last number before that scan came.
   std::string renaming_to{};                    // See rename.h.
   std::string renaming_from{};
+  std::set<std::uint64_t> ended_lineages{};  // Those whose marks are yet to be erased.
+  std::string sheet{};                       // Only under a name that is no scan's. See marks/book.h.
 
   // Rises whenever the name gets a version or loses it, and stays the same when extents move.
   [[nodiscard]] std::uint64_t state() const { return (2 * version) + (record ? 0 : 1); }
@@ -117,6 +119,9 @@ struct CommitRecord {
   [[nodiscard]] const catalog::ScanRecord* stored(VersionId id) const;
   // All such records.
   [[nodiscard]] std::vector<const catalog::ScanRecord*> stored() const;
+
+  // Whether any of its versions, current or deleted, is of that lineage.
+  [[nodiscard]] bool continues(std::uint64_t lineage) const;
 
   // Call it before an ingest or a rename brings a scan. One that replaces none owes nothing to earlier ones.
   void admit();
@@ -142,6 +147,9 @@ struct CommitRecord {
 };
 void to_json(Json& out, const CommitRecord& commit);
 void from_json(const Json& in, CommitRecord& commit);
+
+// The names of sheets of marks start with this. No scan's name can, and they sort before every scan's.
+inline constexpr char kSheetSign = '\x1f';
 
 // Stands for a name in the names of files.
 inline std::uint64_t name_hash(const std::string& name) { return catalog::version_id(name, 0); }

@@ -1,5 +1,6 @@
 #include "control/names/rename.h"
 
+#include "control/names/lineage.h"
 #include "control/names/purge_log.h"
 #include "control/names/rename_log.h"
 #include "control/names/version_records.h"
@@ -13,6 +14,7 @@ void take(const Context& context, const Settings& settings, const ScanEntry& fro
           Change& change) {
   catalog::ScanRecord record = from.commit.record.value();
   to.commit.admit();
+  rejoin(to.commit, record);
   const std::uint64_t last = std::max(settings.version_floor, to.commit.version);
   // Only one name may store the extents, so the descriptions that corrections replaced go with them. None may
   // get a number above the scan's own, since earlier releases would give that out again.

@@ -24,7 +24,8 @@ using Visit = std::function<Result<bool>(const catalog::Entry&)>;
 Result<> scan_entries(const Context& context, const Search& search, const PageEnd& hint, const Visit& visit) {
   // No UTF-8 text holds the byte 0xFF.
   const std::string end = key::scan(search.prefix) + '\xFF';
-  std::string from = std::max(key::scan(search.prefix), key::scan(search.after) + '\0');
+  std::string from = std::max(
+      {key::scan(search.prefix), key::scan(search.after) + '\0', key::scan(std::string(1, kSheetSign + 1))});
   bool wanted = true;
   for (const std::string& to : {std::min(key::scan(hint.name) + '\0', end), end}) {
     if (!wanted || to <= from) continue;

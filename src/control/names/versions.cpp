@@ -9,6 +9,7 @@
 #include "base/label_table.h"
 #include "catalog/edits.h"
 #include "catalog/likeness.h"
+#include "control/names/lineage.h"
 
 namespace microtome::control {
 namespace {
@@ -54,7 +55,9 @@ void expire_oldest(ScanEntry& entry, Change& change) {
   CommitRecord& commit = entry.commit;
   const catalog::ScanRecord& record = commit.deleted.front().record;
   const Garbage order{record.id(), commit.name, record.info.version, entry.stored(record.id()).nodes()};
+  const std::uint64_t marks = record.has_marks ? record.lineage() : 0;
   commit.deleted.erase(commit.deleted.begin());
+  if (marks != 0 && !commit.continues(marks)) commit.ended_lineages.insert(marks);
   if (commit.stored(order.id) != nullptr) return;  // A later version shares the extents.
   change.put(key::garbage(order.id), order);
   entry.whereabouts.erase(order.id);
@@ -67,7 +70,8 @@ std::string value_of(const Attributes& attributes, const std::string& key) {
 
 bool names_patient(const std::string& key) { return key == "pseudonym" || key.starts_with("patient"); }
 
-// Whether some part of the patient's identity is stated by both, and differs. A pseudonym outweighs the rest.
+}  // namespace
+
 bool other_patients(const Attributes& one, const Attributes& other) {
   const auto differs = [&](const auto& stated) {
     return names_patient(stated.first) && !stated.second.empty() && other.contains(stated.first) &&
@@ -77,8 +81,6 @@ bool other_patients(const Attributes& one, const Attributes& other) {
   if (pseudonym != one.end() && other.contains("pseudonym")) return differs(*pseudonym);
   return std::ranges::any_of(one, differs);
 }
-
-}  // namespace
 
 void give_number(const Settings& settings, CommitRecord& commit, ScanInfo& info) {
   commit.advance(std::max(settings.version_floor + 1, info.version) - 1);
@@ -208,6 +210,7 @@ void let_go(ScanEntry& entry, VersionId id) {
   MT_CHECK(record != nullptr);
   note_former_import(commit, *record);
   append_recent(commit.departed, {id, record->info.version}, kMostEnded);
+  leave_behind(commit, *record);
   if (commit.is_current(id)) {
     commit.record.reset();
     entry.target.reset();

@@ -7,6 +7,9 @@
 
 namespace microtome::control {
 
+// Whether some part of the patient's identity is stated by both, and differs. A pseudonym outweighs the rest.
+bool other_patients(const Attributes& one, const Attributes& other);
+
 // Gives the version a number above the name's last and the version floor, unless its own is higher still.
 void give_number(const Settings& settings, CommitRecord& commit, ScanInfo& info);
 

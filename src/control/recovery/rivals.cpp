@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "control/names/commit_store.h"
+#include "control/names/lineage.h"
 #include "control/names/names.h"
 #include "control/names/versions.h"
 #include "control/recovery/lost_changes.h"
@@ -81,6 +82,8 @@ void merge_pasts(CommitRecord& found, const CommitRecord& last) {
       append_recent(found.former_imports, hash, kMostEnded);
   }
   found.serial = std::max(found.serial, last.serial);
+  found.ended_lineages = last.ended_lineages;
+  share_marks(found, last);
   // With fewer edits than its own, the version would take back the tags of any older record.
   if (has_edit_beyond(last, found)) found.edits = last.edits;
 }
@@ -130,6 +133,7 @@ Result<bool> give_name(const Context& context, CommitRecord found) {
     if (may_have_ended(found, current)) return false;
     const Change change = Change().require(meta);
     if (!takes_name(found, current)) {
+      if (current.continues(found.record.value().lineage())) part_from_lineage(found.record.value());
       if (MT_TRY(install(context, own, found, Change(change).require(row)))) return true;
       continue;
     }

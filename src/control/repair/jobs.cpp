@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/marks/erasure.h"
 #include "control/services/scan_service.h"
 
 namespace microtome::control {
@@ -58,6 +59,7 @@ Result<> Jobs::replicate_again(const std::string& name) {
   });
   // Reading finishes a change, if its maker has not. The planner then judges the replicas that it got.
   auto row = read_name(context_, name);
+  if (row && !row->value.commit.ended_lineages.empty()) row = erase_ended_marks(context_, *std::move(row));
   const auto replicated = !row                                     ? std::unexpected(row.error())
                           : row->exists() && (lost || !unfinished) ? replicate(context_, *row)
                                                                    : true;

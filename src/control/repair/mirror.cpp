@@ -192,7 +192,7 @@ void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placeme
   const CommitRecord& commit = entry.commit;
   ScanState& scan = scans[commit.name];
   totals.count(scan, -1);
-  scan.replicated = entry.replicated && !commit.renaming();
+  scan.replicated = entry.replicated && !commit.renaming() && commit.ended_lineages.empty();
   for (const VersionId id : std::exchange(scan.ended, commit.ended)) unlist(ended_by, id, commit.name);
   for (const VersionId id : scan.ended) ended_by.emplace(id, commit.name);
   ranks_by_hash[name_hash(commit.name)] = commit.rank();
@@ -207,6 +207,11 @@ void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placeme
         placement);
   if (std::exchange(scan.rank, commit.rank()).layout_epoch != commit.rank().layout_epoch)
     reaudit(commit.name);
+  if (const bool has_marks = commit.record && commit.record->has_marks;
+      has_marks != (scan.marks_noted_ms != 0)) {
+    scan.marks_noted_ms = has_marks ? commit.stamp_ms : 0;
+    reaudit(commit.name);
+  }
   totals.count(scan, 1);
   place_deleted(*this, entry, now);
 }

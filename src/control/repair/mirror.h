@@ -45,6 +45,7 @@ struct ScanState {
   [[nodiscard]] bool may_be_mended() const;
 
   Rank rank;
+  std::int64_t marks_noted_ms = 0;  // A holder's record from before this stamp may lack `has_marks`.
   std::optional<std::int64_t>
       deleted_stamp_ms;      // See Deleted::stamp_ms. If it is set, the next four are unused.
   bool replicated = false;   // And no rename is under way.

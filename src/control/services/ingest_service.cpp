@@ -5,6 +5,7 @@
 #include "catalog/name_taken.h"
 #include "control/kv/read_ahead.h"
 #include "control/members/vitals.h"
+#include "control/names/lineage.h"
 #include "control/names/names.h"
 #include "control/names/ownership.h"
 #include "control/names/pseudonyms.h"
@@ -321,6 +322,8 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   record.info.created_unix_ms = context.view.clock().unix_ms(context.runtime);
   stamp_change(context, entry);
   entry.commit.admit();
+  if (entry.commit.record && meta.value.settings.formats.written >= 2)
+    inherit_lineage(*entry.commit.record, record);
   succeed(context, meta.value.settings, entry, std::move(record), change);
   MT_TRY(check_undo_room(entry.commit));
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));

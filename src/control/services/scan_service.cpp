@@ -119,9 +119,12 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
   if (!prefixes.empty()) listing = MT_TRY(list_names(context, prefixes, search, selection, mark));
   wire::audit_reading(who, "listed the scans");
   const std::int64_t keep_ms = 1000LL * context.view.get()->settings.keep_deleted_s;
+  std::vector<std::string> marked;
   const auto describe = [&](CommitRecord& commit, Json& scans) {
-    if (!search.deleted && commit.record && selection.takes(*commit.record))
+    if (!search.deleted && commit.record && selection.takes(*commit.record)) {
       scans.push_back(listed(*commit.record, in));
+      if (commit.record->has_marks) marked.push_back(commit.name);
+    }
     for (Deleted& old : commit.deleted) {
       if (!search.deleted) break;
       old.record.info.attributes = attributes_of(commit, old.record);
@@ -145,6 +148,7 @@ Result<Json> list(const Context& context, const wire::Principal& who, const Json
   }
   for (ScanRow& row : listing.revised)
     describe(row.value.commit, reply["revised"][row.value.commit.name] = Json::array());
+  if (!marked.empty()) reply["marked"] = marked;
   return reply;
 }
 

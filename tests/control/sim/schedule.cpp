@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/draft_workload.h"
+#include "sim/mark_workload.h"
 #include "sim/workload.h"
 
 namespace microtome::sim {
@@ -27,6 +28,11 @@ class Schedule {
     world_.voters = voters;
   }
 
+  Outcome run_with_marks() {
+    marks_.emplace();
+    return run();
+  }
+
   Outcome run() {
     for (NodeId node = 0; node < world_.initial_nodes; ++node) nodes_.push_back(node);
     wrong_clocks_ = scheduler_.chance(0.3);
@@ -47,6 +53,7 @@ class Schedule {
       rest();
     }
     if (!oracle_.violation) check_space(world_, oracle_, *admin_.directory);
+    if (!oracle_.violation && marks_) check_marks(world_, oracle_, *marks_, *admin_.directory);
     world_.counts["events"] = scheduler_.events();
     return {oracle_.violation, world_.counts};
   }
@@ -95,6 +102,8 @@ class Schedule {
     const bool restarts = scheduler_.chance(0.5);
     const Workload workload(world_, oracle_, !loses_catalog);
     const DraftWorkload sharers(world_, oracle_, drafts_ ? 3 : 0);
+    std::optional<MarkWorkload> readers;
+    if (marks_) readers.emplace(world_, oracle_, *marks_);
     for (const Time end = scheduler_.now() + kRoundTime; scheduler_.now() < end && !oracle_.violation;) {
       scheduler_.sleep(scheduler_.between(0s, 4s));
       const NodeId node = victim();
@@ -274,6 +283,7 @@ class Schedule {
   }
 
   const bool drafts_;
+  std::optional<MarkLedger> marks_;
   bool wrong_clocks_ = false;
   Scheduler& scheduler_;
   World world_;
@@ -300,6 +310,13 @@ Outcome run_schedule_with_drafts(std::uint64_t seed) {
   Scheduler scheduler(seed);
   Outcome outcome;
   scheduler.run([&] { outcome = Schedule(scheduler, true).run(); });
+  return outcome;
+}
+
+Outcome run_schedule_with_marks(std::uint64_t seed) {
+  Scheduler scheduler(seed);
+  Outcome outcome;
+  scheduler.run([&] { outcome = Schedule(scheduler).run_with_marks(); });
   return outcome;
 }
 

@@ -17,6 +17,8 @@ struct Outcome {
 Outcome run_schedule(std::uint64_t seed);
 // The same, with clients that also save, resume and share drafts.
 Outcome run_schedule_with_drafts(std::uint64_t seed);
+// The same as the first, with clients that also add, edit and read marks.
+Outcome run_schedule_with_marks(std::uint64_t seed);
 // The same as the first, but the controller takes each scan in four parts, as it does a huge one.
 Outcome run_schedule_in_parts(std::uint64_t seed);
 // The same as the first, with six nodes of which five vote. They also replace outdated commit records.

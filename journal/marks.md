@@ -1,0 +1,55 @@
+# Storing marks
+
+A ruler lived in the viewer's URL, and was lost on leaving the scan. A stored mark has to be as safe as a voxel, a scan may have 10,000, adding one must stay quick,
+and a million scans without marks must cost nothing more.
+
+## Where they are stored
+
+The options that were turned down were judged by reading, and were not built.
+
+| Option | Why not, or why |
+|---|---|
+| In the scan's description, as label names are | 10,000 marks are 2.5 MB, and a commit record is read by every open and stored by every holder. Each change would raise the epoch that viewers follow |
+| Keys of their own in etcd | etcd may come back empty. It would take a second set of rules for copies, witnesses, repair and rebuilding |
+| Extents of a hidden scan | Extents never change, so each mark would be an ingest and a version, with its garbage. Listings, backups and grants would all have to hide or pair it |
+| A commit record for each mark | Every node keeps its commit records in memory and lists them at each election, and reading a scan's marks would confirm 10,000 names |
+| Commit records as pages, by a hash of the id | No page knows the count. Five marks take five names, and a poll for changes must confirm all pages |
+| **Commit records as the sheets of a log** | Chosen. A change writes one name, and a poll confirms one name, the last |
+
+A *sheet* is a field of a commit record whose name starts with a control character, so no scan can have it. Such a record looks like that of a name whose only ingest was
+abandoned. Replication, witnesses, repair of copies, the scrub, rebuilding and the replacing of outdated copies needed no change. Listings start after those names.
+
+The log also gives undo, and a cursor for "what has changed". Its cost is that a node must read a scan's whole log once before it can find a mark. Nodes keep 64 MiB of logs.
+
+A log that only grew would end at a wall, which a script that redraws 10,000 marks a day would reach within weeks. So the sheets form a ring of 1,024, and each new sheet begins
+with the live marks of the one that will be overwritten next. That needs no job, no timer and no write to two names.
+
+## Whose they are
+
+| Tied to | Why not, or why |
+|---|---|
+| The name | A rename would move up to 1,024 records, and the next scan of the name would find them |
+| The version's id | They would be lost by a replacement |
+| A pointer that the first mark sets | It cannot tell which deleted versions were the same scan. An `undelete` would drop marks, or give them to another scan |
+| **The lineage: the id of the first version, which a replacement inherits** | Chosen. It costs a replaced scan one number, and any other nothing |
+
+A rename leaves the replaced versions under the old name. If they kept the lineage, purging that name would erase the living scan's marks, and undeleting one would show them
+past a token's prefix. So they get a lineage of their own, and rejoin if the scan is renamed back. A rival that gets a name of its own is parted likewise.
+
+## Erasing
+
+Emptying the sheets in the purge's own transaction could lose them: the sheets might be replicated and the purge not. An order under `garbage/` is lost with the catalog. So the
+commit record that ends a lineage lists it, and the controller empties the sheets and then the list. Only a lineage with `has_marks` is listed, so other scans' purges are as they were.
+Reading marks does not trust that flag, since a forced rebuild can lose it.
+
+## Who may mark
+
+Letting `read` mark would have given every existing read token, and so every nightly backup and shared viewer link, a way to write. `mark` is a step on the ladder between `read` and `ingest`.
+It changes only its own marks. Every change also names the revision that it saw, which protects one person's two tabs too.
+
+A repeat is recognised by its content: the log has the next revision, by the same person, with the same result. So there is no ticket and no second round trip, and a proxy may repeat a request.
+
+## Backups
+
+The marks are a file inside the scan's copy, so the rules for keeping and pruning copies cover them. A listing names the scans that have marks, so the others cost no call.
+A backup keeps a mark that the cluster merely lacks, and a restore never undoes a later change. The folder's format rises to 2 with the first mark, which keeps out release 0.7.2.

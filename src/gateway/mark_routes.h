@@ -1,0 +1,11 @@
+// The paths under /v1/scans/NAME/marks.
+#pragma once
+
+#include "gateway/call.h"
+
+namespace microtome::gateway {
+
+Async<Result<Reply>> list_marks(Call call);
+Async<Result<Reply>> change_marks(Call call);
+
+}  // namespace microtome::gateway

@@ -1,0 +1,166 @@
+// Marks stay with their scan, outlast what it outlasts, and end with it.
+#include "catalog/marks.h"
+
+#include "edits.h"
+#include "seeds.h"
+
+namespace microtome::sim {
+namespace {
+
+using Texts = std::multiset<std::string>;
+
+Result<catalog::ChangedMarks> add(Stage& stage, const std::string& name, const std::string& text,
+                                  std::size_t count = 1) {
+  std::vector<MarkChange> changes(count, {.points = std::vector<Vec3>{{1, 2, 3}}, .text = text});
+  for (MarkChange& change : changes) change.id = fmt::format("{:016x}", stage.clock.below(1ULL << 60));
+  return stage.directory().call(catalog::ChangeMarks(name, 0, changes, {}));
+}
+
+Texts texts(Stage& stage, const std::string& name) {
+  Texts all;
+  const MarkList list = catalog::list_marks(stage.directory(), name, {}).value();
+  for (const Mark& mark : list.marks) all.insert(mark.text + (mark.outdated ? " outdated" : ""));
+  return all;
+}
+
+void play_marked(const std::function<void(Stage&)>& story) {
+  play_keeping([&](Stage& stage) {
+    stage.clock.sleep(30s);
+    stage.ingest("a");
+    ASSERT_TRUE(add(stage, "a", "nodule"));
+    story(stage);
+  });
+}
+
+ScanInfo other_voxels(Attributes attributes = {}) {
+  ScanInfo info = scan_with(std::move(attributes));
+  info.voxels_crc32 = 7;
+  return info;
+}
+
+Edit undeleting(std::uint64_t version) { return {Edit::Kind::undelete, version}; }
+
+TEST(Marks, RandomSchedulesLoseNone) {
+  check_seeds(run_schedule_with_marks, "1:8",
+              {"marked", "mark met another", "followed marks", "renamed with marks", "replaced with marks",
+               "later sheet", "erased sheet", "found behind"});
+}
+
+TEST(Marks, MakeNoVersionAndNoRowInAListing) {
+  play_marked([](Stage& stage) {
+    stage.ingest("b");
+    const catalog::ScanRecord record = stage.directory().open("a").value();
+    EXPECT_EQ(record.info.version, 1);
+    EXPECT_EQ(record.layout_epoch, 0);
+    const ScanPage page = stage.directory().list({}).value();
+    EXPECT_EQ(page.scans.size(), 2);
+    EXPECT_EQ(page.marked, std::vector<std::string>{"a"});
+    EXPECT_EQ(stage.status().at("scans"), 2);
+    EXPECT_EQ(texts(stage, "b"), Texts());
+    ASSERT_TRUE(edit(stage, "b", {Edit::Kind::purge}));
+    stage.clock.sleep(10s);
+    EXPECT_EQ(stage.world.count_keys(control::key::kScans), 3);
+    EXPECT_EQ(stage.world.entry("b")->commit.serial, 2);
+  });
+}
+
+TEST(Marks, StayThroughAReplacementACorrectionAndAnUndelete) {
+  play_marked([](Stage& stage) {
+    ASSERT_TRUE(ingest_with(stage, "a", other_voxels()));
+    ASSERT_TRUE(add(stage, "a", "later"));
+    EXPECT_EQ(texts(stage, "a"), (Texts{"nodule outdated", "later"}));
+    edited(stage, "a", undeleting(1));
+    EXPECT_EQ(texts(stage, "a"), (Texts{"nodule", "later outdated"}));
+    edited(stage, "a", respacing());
+    ASSERT_TRUE(stage.directory().call("cluster.settings", {{"keep_deleted_s", 1}}));
+    stage.clock.sleep(10s);
+    EXPECT_EQ(deleted(stage, "a"), Versions());
+    EXPECT_EQ(texts(stage, "a"), (Texts{"nodule outdated", "later outdated"}));
+  });
+}
+
+TEST(Marks, NeverPassToAnotherScanOfTheName) {
+  play_marked([](Stage& stage) {
+    ASSERT_TRUE(stage.directory().remove("a"));
+    stage.ingest("a");
+    EXPECT_EQ(texts(stage, "a"), Texts());
+    ASSERT_TRUE(add(stage, "a", "second"));
+    edited(stage, "a", undeleting(1));
+    EXPECT_EQ(texts(stage, "a"), Texts{"nodule"});
+    edited(stage, "a", {.changes = {.tags = {{"patient_name", "Ann"}}}});
+    ASSERT_TRUE(ingest_with(stage, "a", other_voxels({{"patient_name", "Bo"}})));
+    EXPECT_EQ(texts(stage, "a"), Texts());
+    edited(stage, "a", undeleting(2));
+    EXPECT_EQ(texts(stage, "a"), Texts{"second"});
+  });
+}
+
+TEST(Marks, FollowARenameAndLeaveTheVersionsThatStay) {
+  play_marked([](Stage& stage) {
+    stage.ingest("a");
+    edited(stage, "a", renaming("b"));
+    edited(stage, "a", undeleting(1));
+    EXPECT_EQ(texts(stage, "a"), Texts());
+    ASSERT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
+    stage.clock.sleep(10s);
+    EXPECT_EQ(texts(stage, "b"), Texts{"nodule"});
+
+    const std::uint64_t earlier = stage.ingest("b").info.version - 1;
+    edited(stage, "b", renaming("c"));
+    edited(stage, "c", renaming("b"));
+    edited(stage, "b", undeleting(earlier));
+    EXPECT_EQ(texts(stage, "b"), Texts{"nodule"});
+  });
+}
+
+TEST(Marks, GetNewCopiesAsNodesAreLostAndAreRebuilt) {
+  play_marked([](Stage& stage) {
+    for (int batch = 0; batch < 4; ++batch) ASSERT_TRUE(add(stage, "a", std::string(1000, 'x'), 40));
+    const Texts before = texts(stage, "a");
+    for (NodeId node = 0; node < kNodes; ++node) {
+      stage.oracle.damaged.insert(node);
+      stage.world.replace_disks(node, {});
+      stage.world.start(node);
+      stage.clock.sleep(2min);
+    }
+    lose_catalog(stage, false);
+    EXPECT_EQ(texts(stage, "a"), before);
+  });
+}
+
+TEST(Marks, AreNeverShownFromACatalogThatWentBack) {
+  play_marked([](Stage& stage) {
+    ASSERT_TRUE(add(stage, "a", std::string(1000, 'x'), 40));
+    const Catalog backup = stage.world.catalog;
+    ASSERT_TRUE(add(stage, "a", "on the next sheet"));
+    const Texts before = texts(stage, "a");
+    stage.world.replace_catalog(backup);
+    EXPECT_EQ(texts(stage, "a"), before);
+  });
+}
+
+TEST(Marks, AreErasedByAPurgeEvenIfTheCatalogIsLostAtOnce) {
+  play_marked([](Stage& stage) {
+    ASSERT_TRUE(stage.directory().remove("a"));
+    stage.clock.sleep(1min);
+    EXPECT_TRUE(all_stored_text(stage).contains("nodule"));
+    ASSERT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
+    lose_catalog(stage, false);
+    EXPECT_FALSE(all_stored_text(stage).contains("nodule"));
+  });
+}
+
+TEST(Marks, SayThatASheetWasLostBeyondWhatMayBeMissing) {
+  play_marked([](Stage& stage) {
+    for (int batch = 0; batch < 2; ++batch) ASSERT_TRUE(add(stage, "a", std::string(1000, 'x'), 40));
+    for (auto& [node, machine] : stage.world.machines)
+      std::erase_if(machine.disks.notes, [](const auto& note) { return note.second.contains("nodule"); });
+    lose_catalog(stage, false);
+    const MarkList list = catalog::list_marks(stage.directory(), "a", {}).value();
+    EXPECT_TRUE(list.incomplete);
+    EXPECT_EQ(list.marks.size(), 40);
+  });
+}
+
+}  // namespace
+}  // namespace microtome::sim
