@@ -2,6 +2,7 @@
 
 from microtome._client import Client, connect
 from microtome._login import login, logout
+from microtome._marks import Marks
 from microtome._scan import Scan
 from microtome._types import ArrayOptions, ChannelInfo, DraftInfo, FileOptions, Label, Plane, ScanInfo, Slice
 from microtome._views import Rendering, View
@@ -36,6 +37,7 @@ __all__ = [
     "InternalError",
     "InvalidError",
     "Label",
+    "Marks",
     "NotFoundError",
     "OutOfMemoryError",
     "OverloadedError",

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike
 from microtome._array_source import ArraySource
 from microtome._connection import Address, Connection
 from microtome._keywords import with_keywords
+from microtome._marks import Marks
 from microtome._scan import Scan
 from microtome._transport import Part, Progress, Transfer
 from microtome._types import (
@@ -428,6 +429,10 @@ class Client:
         if "doubt" in result:
             warnings.warn(f"{name} and {labels}: {result['doubt']}", DoubtWarning, stacklevel=2)
         return result
+
+    def marks(self, name: str, *, version: int | None = None) -> Marks:
+        """With a `version`, each of its methods raises ConflictError once the scan has another."""
+        return Marks(self._connection, _name(name), _version(version))
 
     def close(self) -> None:
         """Its scans stop working. Arrays that they returned stay valid."""

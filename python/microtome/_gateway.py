@@ -19,12 +19,14 @@ from microtome._http import Http, Repeated, Request, not_a_gateway
 from microtome._lookout import Lookout
 from microtome._threads import Cancelled, Task, in_order
 from microtome._transport import Cut, Fields, Order, Part, Progress, Transfer, Version, Voxels
-from microtome.errors import DamagedError, InvalidError, NotFoundError
+from microtome.errors import DamagedError, Error, InvalidError, NotFoundError
 
 _EXTENT_STEP = 31
 _MOST_PIECE_BYTES = 16 << 20
 _MOST_PIECE_EXTENTS = 4096
 _PIECES_IN_FLIGHT = 4
+_MOST_CHANGES = 256
+_MOST_CHANGE_BYTES = 64 << 10
 _ROW_BYTES = 6 * 8  # Of a reformat's row: its origin and u.
 _VIEW_PARAMS = {"eye": "from", "size": "viewport", "clip_start": "start", "clip_size": "size"}
 _EXPORTS = {".nii": "nii", ".nii.gz": "nii", ".nrrd": "nrrd", ".raw": "raw"}
@@ -108,6 +110,20 @@ def _pieces(voxels: Voxels, voxel_bytes: int) -> Iterator[tuple[slice, ...]]:
         return list(itertools.starmap(slice, itertools.pairwise(firsts)))
 
     return itertools.product(*(runs(side, *axis) for side, axis in zip(cells, axes, strict=True)))
+
+
+def _batches(changes: list[str]) -> Iterator[list[str]]:
+    """Runs of changes to marks that each fit one request, even if every byte is escaped."""
+    batch: list[str] = []
+    size = 0
+    for change in changes:
+        if batch and (len(batch) == _MOST_CHANGES or size + len(change.encode()) > _MOST_CHANGE_BYTES):
+            yield batch
+            batch, size = [], 0
+        batch.append(change)
+        size += len(change.encode())
+    if batch:
+        yield batch
 
 
 def _waited_ms(asked_at: float) -> int:
@@ -275,3 +291,24 @@ class Gateway:
     def stats(self, part: Part, options: Mapping[str, Any], _transfer: Transfer, /) -> Fields:
         where = {"level": part.level, "start": part.start, "size": part.size, "version": part.version or None}
         return self._json(f"{scan_path(part.name)}/stats", "voxels", True, **where, **part.frames, **options)
+
+    def marks(self, name: str, version: int, *, removed: bool, csv: bool) -> str:
+        params = {"version": version or None, "removed": removed, "format": "csv" if csv else "json"}
+        headers, body = self._http.get(
+            replace(self._request(f"{scan_path(name)}/marks", params), lengthy=True)
+        )
+        if "Microtome-Version" not in headers:
+            raise not_a_gateway()
+        return str(body, "utf-8")
+
+    def change_marks(self, name: str, version: int, changes: list[str]) -> list[Fields]:
+        made: list[Fields] = []
+        for batch in _batches(changes):
+            params = {"version": version or None, "changes": f"[{','.join(batch)}]"}
+            try:
+                made += self._json(f"{scan_path(name)}/marks/change", "marks", True, **params)["marks"]
+            except Error as error:
+                if not made:
+                    raise
+                raise type(error)(f"the first {len(made)} changes were made, and then: {error}") from None
+        return made

@@ -58,8 +58,8 @@ class Request:
 
     @classmethod
     def of(cls, token: str, path: str, params: Mapping[str, Any]) -> Self:
-        """Parameters that are None are left out. A search may name a patient, so it stays out of the URL,
-        which proxies log."""
+        """Parameters that are None are left out. A search or a change of marks may name a patient, so it stays
+        out of the URL, which proxies log."""
         with refusing("an option is invalid"):
             given = {
                 key: value if isinstance(value, Repeated) else _text(value)
@@ -67,8 +67,8 @@ class Request:
                 if value is not None
             }
             query = urlencode(given, doseq=True, safe=",")
-        searches = bool(given.get("where") or given.get("contains"))
-        return cls(path, query, token, searches or len(query) > _MOST_QUERY_BYTES)
+        private = any(given.get(key) for key in ("where", "contains", "changes"))
+        return cls(path, query, token, private or len(query) > _MOST_QUERY_BYTES)
 
     def send(self, channel: Channel, base: str, headers: dict[str, str]) -> http.client.HTTPResponse:
         if not self.in_body:

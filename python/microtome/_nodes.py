@@ -148,3 +148,9 @@ class Nodes:
             fields["box"] = part.start or (0, 0, 0), part.size
         how = filled(_native.StatisticsOptions(), fields)
         return dict(json.loads(self.client.stats(part.name, how, *transfer)))
+
+    def marks(self, name: str, version: int, *, removed: bool, csv: bool) -> str:
+        return self.client.marks(name, version, removed, csv)
+
+    def change_marks(self, name: str, version: int, changes: list[str]) -> list[Fields]:
+        return list(json.loads(self.client.change_marks(name, version, f"[{','.join(changes)}]"))["marks"])

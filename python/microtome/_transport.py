@@ -142,3 +142,9 @@ class Transport(Protocol):
 
     def stats(self, part: Part, options: Mapping[str, Any], transfer: Transfer, /) -> Fields:
         """What `microtome stats --json` prints. The options are `labels`, `bins` and `range`."""
+
+    def marks(self, name: str, version: int, *, removed: bool, csv: bool) -> str:
+        """What `microtome marks list` prints as JSON or CSV. `version` must be current, unless it is 0."""
+
+    def change_marks(self, name: str, version: int, changes: list[str]) -> list[Fields]:
+        """Each change is JSON. Returns the marks' new states."""

@@ -17,6 +17,7 @@
 #include "formats/image.h"
 #include "formats/levels.h"
 #include "formats/phantom_source.h"
+#include "marks.h"
 #include "microtome/client.h"
 #include "microtome/files.h"
 #include "microtome/plane.h"
@@ -427,6 +428,8 @@ void bind_client(py::module_& module) {
       .def("ingest_array", &ingest_array)
       .def("ingest_path", &ingest_path)
       .def("stats", &measure)
+      .def("marks", &list_marks)
+      .def("change_marks", &change_marks)
       .def("export", &export_path)
       .def("read_box", &read_box);
 }

@@ -13,6 +13,7 @@ from conftest import Program, wait_until
 from test_python import mt
 from web import Gateway
 
+FORM = {"Content-Type": "application/x-www-form-urlencoded"}
 AFFINE = np.array([[0.0, -0.8, 0.1, 40], [0.7, 0, 0, -11], [0, 0.05, 2.5, 3], [0, 0, 0, 1]])
 VOXELS = np.random.default_rng(1).integers(0, 4000, (70, 90, 100), np.uint16)
 
@@ -158,7 +159,7 @@ def test_a_viewer_follows_changes_over_http(cluster):
 
     def change(*changes, **params):
         form = urlencode({"changes": json.dumps(changes), **params})
-        answer = gateway.get(f"/v1/scans/web/marks/change?{form}", token, "POST")
+        answer = gateway.get("/v1/scans/web/marks/change", token, "POST", form, **FORM)
         return answer.status, json.loads(answer.body)
 
     token = cluster.json("token", "create", "cy", "--role", "mark")["token"]
@@ -182,6 +183,37 @@ def test_a_viewer_follows_changes_over_http(cluster):
         True,
         [(1, True)],
     )
+
+
+@pytest.mark.parametrize("way", ["nodes", "gateway"])
+def test_python(cluster, way):
+    gateway = Gateway.of(cluster)
+    voxels = np.arange(2 * 4 * 5 * 6, dtype=np.float32).reshape(2, 4, 5, 6)
+    voxels[1, 2, 0, 0] = np.nan
+    with mt.connect(cluster.dir) as client:
+        client.ingest(way, voxels, axes="tzyx")
+        token = json.loads((cluster.dir / "client.json").read_text())["token"]
+    with mt.connect(cluster.dir) if way == "nodes" else mt.connect(gateway.url, token=token) as client:
+        own = client.marks(way, version=1)
+        region = own.add("region", np.array([[-1, -1, 2], [9, -1, 2], [9, 9, 2], [-1, 9, 2]]), "é", time=1)
+        figures = region["statistics"]
+        assert (figures["voxels"], figures["not_finite"], figures["mean"]) == (
+            30,
+            1,
+            np.nanmean(voxels[1, 2]),
+        )
+        edited = own.edit(region, text="two")
+        with pytest.raises(mt.ConflictError, match="revision 2"):
+            own.remove(region)
+        assert own.undo(own.undo(edited))["removed"]
+        with pytest.raises(mt.InvalidError, match="first [1-9][0-9]* changes were made"):
+            own.apply([*[point("é" * 900)] * 300, point("") | {"time": 2}])
+        with pytest.raises(mt.InvalidError):
+            own.add("point", [[0, 0, np.nan]])
+        assert own.list() == marks(cluster, way)
+        assert own.csv().replace("\r", "") == cluster("marks", "list", way, "--csv").stdout
+        with pytest.raises(mt.ConflictError):
+            client.marks(way, version=2).list()
 
 
 def test_a_backup_holds_marks(cluster, start_cluster, tmp_path):

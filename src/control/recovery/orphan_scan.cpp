@@ -90,6 +90,7 @@ bool all_but_one(const Context& context, const NodeSet& nodes) {
 
 bool is_outdated(const RecordTag& record, const std::string& subject, const ScanState& scan) {
   if (record.name_hash != name_hash(name_in(subject))) return true;
+  if (record.rank.stamp_ms < scan.marks_noted_ms) return true;
   return scan.deleted_stamp_ms ? record.rank.stamp_ms < *scan.deleted_stamp_ms
                                : std::pair(record.rank.version, record.rank.layout_epoch) <
                                      std::pair(scan.rank.version, scan.rank.layout_epoch);
