@@ -4,7 +4,7 @@ import { differ, otherPatients } from "./attributes";
 import { timePoints } from "./frames";
 import type { Space } from "./space";
 import { add, type Vec } from "./vector";
-import { PANES, slabModes, type Open, type View } from "./view";
+import { PANES, slabModes, type Camera, type Open, type View } from "./view";
 
 /** Why no move in one can be made in the other, if that is so. */
 export function whyApart(a: Space, b: Space): string {
@@ -20,17 +20,18 @@ export function shareAFrame({ scan: a, oriented }: Space, { scan: b }: Space): b
 }
 
 /** All of a view that `follow` passes on. */
-export const placeOf = ({ cursor, cameras, slab, thickness, window, time }: View): string =>
-  JSON.stringify([cursor, cameras, slab, thickness, window, time]);
+export const placeOf = ({ cursor, cameras, slab, thickness, window, time, volume }: View): string =>
+  JSON.stringify([cursor, cameras, slab, thickness, window, time, volume?.camera]);
 
 /** Gives `to` the same planes, `offset` away, at the same millimetres to a pixel. */
 export function follow(from: Open, to: Open, offset: Vec): void {
   to.view.cursor = add(from.view.cursor, offset);
-  for (const pane of PANES) {
-    const camera = from.view.cameras[pane];
+  const moved = (camera: Camera): Camera => {
     const zoom = (camera.zoom * to.space.span()) / from.space.span();
-    to.view.cameras[pane] = { ...camera, centre: add(camera.centre, offset), zoom };
-  }
+    return { ...camera, centre: add(camera.centre, offset), zoom };
+  };
+  for (const pane of PANES) to.view.cameras[pane] = moved(from.view.cameras[pane]);
+  if (from.view.volume && to.view.volume) to.view.volume.camera = moved(from.view.volume.camera);
   if (slabModes(to.space.scan).includes(from.view.slab))
     [to.view.slab, to.view.thickness] = [from.view.slab, from.view.thickness];
   if (timePoints(to.space.scan) === timePoints(from.space.scan)) {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encodeLink, followLink } from "../src/link";
-import { initialView } from "../src/view";
+import { follow, placeOf } from "../src/pairing";
+import { initialView, pitchOf } from "../src/view";
 import { clipBox, cut, initialVolume, orbit } from "../src/volume/camera";
 import { Lane, REST_MS, RETRY_MS } from "../src/volume/lane";
 import { MAX_KNOTS, curveText, parseCurve, withKnot, withNewKnot, withoutKnot } from "../src/volume/look";
@@ -115,4 +116,20 @@ test("every edit leaves a curve and a clip box that the gateway takes, and a lin
     );
   }
   assert.deepEqual([Math.min(...counts), Math.max(...counts)], [2, MAX_KNOTS]);
+});
+
+test("the 3-D panes of linked scans turn together, at one scale", () => {
+  const [a, b] = [ct(), ct({ dims: [128, 128, 90] })].map((space) => ({
+    space,
+    view: { ...initialView(space), volume: initialVolume(space) },
+  }));
+  const before = placeOf(a.view);
+  orbit(a.view.volume.camera, 1, 0.5);
+  assert.notEqual(placeOf(a.view), before);
+  follow(a, b, [0, 0, 0]);
+  const seen = ({ view: { volume }, space }) => [
+    volume.camera.right,
+    pitchOf(volume.camera, space, [9, 9]).toFixed(9),
+  ];
+  assert.deepEqual(seen(b), seen(a));
 });
