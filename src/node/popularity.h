@@ -14,8 +14,10 @@ namespace microtome::node {
 class Popularity {
  public:
   // Counts an ask, and returns how many others like it have lately come in a second. Asks that one client
-  // makes in a row count once, so no client is a crowd by itself.
-  std::uint32_t count(VersionId version, std::span<const ExtentId> extents, std::uint64_t client, Time now);
+  // makes in a row count once, so no client is a crowd by itself. A `dealt` ask can cause loans, so most
+  // of its samples must agree: scattered viewers share one now and then.
+  std::uint32_t count(VersionId version, std::span<const ExtentId> extents, std::uint64_t client, Time now,
+                      bool dealt = false);
 
  private:
   struct Slot {

@@ -231,29 +231,62 @@ TEST(HotScan, AClassIsSharedAmongTheHoldersOfWholeCubesAndBorrowsNothing) {
 }
 
 TEST(HotScan, TheHoldersOfAWholeCubeLendEqualPartsOfIt) {
-  Peer peer;
   for (const Holders holders : {Holders{1, 2}, Holders{1, 2, 3}}) {
-    const Deal deal(0, {&peer}, 1, false, {}, {});
     std::array<double, Holders::kMaxCopies> lent{};
-    for (ExtentId extent = 0; extent < 3000; ++extent) ++lent.at(deal.lender_of(extent, holders));
+    for (std::uint32_t lot = 0; lot < 3000; ++lot) ++lent.at(lender_of(lot, holders, false));
     for (Place place = 0; place < holders.size(); ++place)
       EXPECT_NEAR(lent.at(place) * static_cast<double>(holders.size()), 3000, 200);
   }
 }
 
-TEST(HotScan, AHolderOfManyCubesOfThePlaneLendsNoMoreThanItsPartners) {
-  Peer peer;
-  std::vector<ExtentId> extents;
-  std::vector<Token> tokens;
-  for (ExtentId extent = 0; extent < 3000; ++extent) {
-    extents.push_back(extent);
-    tokens.emplace_back(Route{{0, 1 + (extent % 3)}, extent % 3});
+SiteOptions declared(SiteOptions options) {
+  options.nodes_connected = options.by_cubes = options.supersedes = options.declared = true;
+  return options;
+}
+
+TEST(HotScan, ADeclaredCrowdOnSlowLinksIsTimelyFromItsStart) {
+  for (std::uint64_t seed = 22; seed < 26; ++seed) {
+    SiteOptions options = declared(site_of_people(seed));
+    options.width = 640;
+    options.coarseness = 2;
+    options.node_bytes_per_s = 20e6;
+    options.ct_step = 0.5;
+    EXPECT_LT(onset_p99_ms(options, true), 200) << seed;
   }
-  const Deal deal(0, {&peer}, 1, false, extents, tokens);
-  const auto lent_by_it = [&](ExtentId extent) {
-    return deal.lender_of(extent, tokens[extent].holders) == 0;
-  };
-  EXPECT_NEAR(std::ranges::count_if(extents, lent_by_it), 750, 100);
+}
+
+// It has four teams, and each borrows the plane. A holder that lent to all would be late.
+TEST(HotScan, ADeclaredCrowdAtFullSizeIsTimelyFromItsStart) {
+  SimSite site(
+      declared({.seed = 3, .message_time = 60us, .coarseness = 3, .crowd_from = 400ms, .length = 650ms}));
+  site.run_until(2s);
+  for (const bool of_crowd : {false, true}) EXPECT_LT(site.wait_ms(0.99, of_crowd, 400ms, 650ms), 200);
+}
+
+TEST(HotScan, ADeclaredCrowdSurvivesTheLossOfAnyKindOfNode) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    SiteOptions options = declared(small_site(30 + seed, 1200ms));
+    options.nodes = 96;  // Two teams, so half of the loans are relayed.
+    options.supersedes = false;
+    SimSite site(options);
+    site.run_until(kGathers + 20ms);  // The first loans are on their way.
+    const NodeId lost = seed % 2 == 0 ? site.busiest_holders()[0] : site.busiest_borrower();
+    seed / 2 == 0 ? site.kill(lost) : site.freeze(lost);
+    site.run_until(4s);
+    expect_no_errors(site);
+    EXPECT_LT(site.wait_ms(0.99, true, kGathers, 1200ms), 200) << seed;
+  }
+}
+
+TEST(HotScan, AViewerThatClaimsACrowdGetsItsSlicesAndCausesNoLoan) {
+  SiteOptions options = declared(small_site(8, 1s));
+  options.crowd = 1;
+  options.claimed = UINT32_MAX;
+  SimSite site(options);
+  site.run_until(3s);
+  expect_no_errors(site);
+  EXPECT_GT(site.totals.dealt, 0);
+  EXPECT_EQ(site.totals.borrowed, 0);
 }
 
 TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
@@ -266,13 +299,12 @@ TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 200), "p99_ms");
 }
 
-TEST(KnownIssues, ALargeCrowdSettlesAsSoonOnWholeCubesAsOnStripes) {
+TEST(HotScan, ALargeCrowdSettlesAsSoonOnWholeCubesAsOnStripes) {
   SimSite site({.seed = 2, .coarseness = 4, .crowd_from = 150ms, .length = 750ms});
   site.run_until(2s);
   expect_no_errors(site);
   EXPECT_LT(site.wait_ms(0.99, true, 150ms, 750ms), 400);
-  const double p99_ms = site.wait_ms(0.99, true, 650ms, 750ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 100), "p99_ms");
+  EXPECT_LT(site.wait_ms(0.99, true, 650ms, 750ms), 100);
 }
 
 TEST(KnownIssues, ACrowdsStartBarelySlowsOtherViewers) {

@@ -9,6 +9,7 @@
 #include "geometry/piece.h"
 #include "node/popularity.h"
 #include "node/tile_session.h"
+#include "ops/lattice.h"
 #include "ops/loan.h"
 
 namespace microtome::flow {
@@ -99,9 +100,7 @@ struct SimSite::Caller : Port {
         node(home),
         outboxes(owner.options_.nodes),
         connections(owner.options_.nodes) {
-    std::vector<NodeId> members(site.options_.nodes);
-    std::iota(members.begin(), members.end(), 0);
-    gather.set_members(members);
+    gather.set_members(site.members());
   }
 
   Bytes& outbox(NodeId id) override {
@@ -179,7 +178,7 @@ struct SimSite::Node : node::Extents {
   }
 
   std::uint32_t count_ask(const node::Demand& demand, std::span<const ExtentId> extents, Time now) override {
-    return popularity.count(demand.version, extents, demand.client, now);
+    return popularity.count(demand.version, extents, demand.client, now, demand.lenders != nullptr);
   }
   void get(const node::Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& found) override {
@@ -219,7 +218,8 @@ struct SimSite::Node : node::Extents {
         const Time read_at = disks.at(mix64(extent + id) % disks.size()).take(current->clock, reading);
         end_load(read_at + kDiskLatency, *current, cached, extent, demand.version);
       } else if (demand.may_borrow) {
-        lenders.of.emplace(extent, demand.lenders->of.at(extent));
+        NodeId& relay = lenders.of.emplace(extent, demand.lenders->of.at(extent)).first->second.relay;
+        if (relay == id) relay = kAnyNode;
       } else {
         end_load(current->clock, *current, cached, extent, std::nullopt);
       }
@@ -315,6 +315,7 @@ struct SimSite::Node : node::Extents {
   Thread* current = nullptr;
   Session* session = nullptr;  // The one that takes its turn.
   Caller loans;
+  const std::vector<NodeId> connected = usual_lenders(site.members(), id);
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {"cubes", [](ByteView parameters) { return running->piece_leaf(parameters); }},
@@ -338,6 +339,9 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
         thread(to.threads[site.random_.below(to.threads.size())]),
         session(std::make_shared<node::TileSession>(*this, wire::Principal{}, to, to.operations)) {
     if (caller.node == nullptr && site.options_.viewers_connected) return;
+    if (caller.node != nullptr && site.options_.nodes_connected &&
+        std::ranges::binary_search(caller.node->connected, node.id))
+      return;
     site.totals.handshakes += caller.node != nullptr ? 1 : 0;
     // Key exchanges run on two threads, which get a third of their time while the node is busy cutting.
     const Duration work = site.options_.handshake;
@@ -489,7 +493,7 @@ class SimSite::SliceJob : public ops::VersionJob {
     deadline = {site.now_};
     pacer = viewer.caller.pacer;
     watched = site.options_.supersedes;
-    audience = request.audience;
+    audience = site.in_crowd(request.viewer) ? site.options_.claimed.value_or(request.audience) : 1;
     viewer.newest_line = line_;
     replaced = [this] { return watched && viewer_.newest_line != line_; };
   }
@@ -537,6 +541,11 @@ class SimSite::SliceJob : public ops::VersionJob {
       if (names_cube(names[k])) routes[k].cube_extents = cubes_->at(names[k]).size();
     }
     return routes;
+  }
+  [[nodiscard]] std::uint32_t lot_of(ExtentId extent) const override {
+    Dims cell = grid_.cell(extent);
+    for (std::uint32_t& at : cell) at /= coarseness_;
+    return ops::lattice_lot(cell, stats.extents);
   }
   std::vector<ExtentId> extents_of(ExtentId cube) override {
     std::vector<ExtentId> owed = cubes_->at(cube);
@@ -595,6 +604,8 @@ class SimSite::SliceJob : public ops::VersionJob {
   const SliceRequest plane_;
   const std::size_t line_;
   const VersionId id_ = version()->record.id();
+  const geometry::Grid grid_ = geometry::grid_of(version()->record.shape(), 0);
+  const std::uint32_t coarseness_ = site_.coarseness_of(*version());
   std::vector<ExtentId> listed_;  // In rising order.
   std::vector<bool> merged_;      // One for each of those.
   std::shared_ptr<const Cubes> cubes_;
@@ -613,6 +624,12 @@ SimHost SimSite::draw_host(SimHost::Theft theft) {
   if (options_.slow_machines > 0)
     return SimHost::shifting(hosts_.next(), {theft.median * options_.slow_machines, theft.most});
   return SimHost::even(std::min(options_.stolen * hosts_.spread(4), 0.4), options_.pause);
+}
+
+std::vector<NodeId> SimSite::members() const {
+  std::vector<NodeId> all(options_.nodes);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
 bool SimSite::in_crowd(std::uint32_t viewer) const {

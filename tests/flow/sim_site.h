@@ -24,8 +24,9 @@ struct SiteOptions {
   double viewer_bytes_per_s = 450e6;
   double disk_bytes_per_s = 150e6;  // Each of a node's eight.
   Duration handshake = 3ms;         // At each end.
-  bool viewers_connected = true;    // Nodes never start with connections to one another.
-  std::uint32_t width = 2560;       // Of a slice, whose height is four fifths of that.
+  bool viewers_connected = true;
+  bool nodes_connected = false;  // To their usual lenders, as they are after some seconds of viewers.
+  std::uint32_t width = 2560;    // Of a slice, whose height is four fifths of that.
   // If not 0, so many nodes share each link, which is a tunnel: it is as busy receiving a loan as sending
   // one.
   NodeId nodes_per_tunnel = 0;
@@ -49,8 +50,9 @@ struct SiteOptions {
 
   // From `crowd_from` until `crowd_until`, so many of three viewers in four follow one plane.
   std::uint32_t crowd = UINT32_MAX;
-  bool declared = false;      // They say how many they are.
-  bool classes = false;       // They are four classes, as in the benchmark's variant.
+  bool declared = false;                 // They say how many they are.
+  std::optional<std::uint32_t> claimed;  // They say this instead.
+  bool classes = false;                  // They are four classes, as in the benchmark's variant.
   bool crowd_on_ct = false;   // A magnified 512 x 512 x 600, in place of the most popular huge scan.
   double ct_step = 0.2;       // Voxels a pixel.
   double crowd_cut_cost = 1;  // Over that of other slices.
@@ -129,6 +131,7 @@ class SimSite {
 
   void make_trace();
   [[nodiscard]] SimHost draw_host(SimHost::Theft theft);
+  [[nodiscard]] std::vector<NodeId> members() const;
   [[nodiscard]] bool in_crowd(std::uint32_t viewer) const;
   [[nodiscard]] ops::Version make_version(const std::string& name, const Dims& dims);
   void at(Time time, Step step);

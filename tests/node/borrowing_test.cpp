@@ -1,4 +1,4 @@
-// A caching node and two holders, with real stores, caches and sockets.
+// Two caching nodes and two holders, with real stores, caches and sockets.
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -12,6 +12,7 @@ namespace microtome::node {
 namespace {
 
 constexpr NodeId kCaching = 2;
+constexpr NodeId kRelay = 3;
 constexpr Dims kDims{70, 40, 37};  // Its far extents are partial along every axis.
 constexpr ExtentId kExtents = 12;
 
@@ -134,11 +135,13 @@ class Borrowing : public testing::Test {
   }
 
   // A caching node may decline any ask, as when its holders are slow to answer.
-  Answers ask_until_borrowed(const wire::Order& order) {
+  Answers ask_until_borrowed(const wire::Order& order, const std::vector<NodeId>& relays = {}) {
+    wire::Spreading spreading = from(0, 1);
+    spreading.relays = relays;
     Answers answers = all_are("late");
     const auto late = [](const auto& entry) { return entry.second == "late"; };
     for (const Time end = Clock::now() + 30s; std::ranges::any_of(answers, late) && Clock::now() < end;)
-      answers = ask(kCaching, order, from(0, 1)).value();
+      answers = ask(kCaching, order, spreading).value();
     return answers;
   }
 
@@ -149,7 +152,7 @@ class Borrowing : public testing::Test {
   std::string folder_ = testing::TempDir() + "borrowing-XXXXXX";
   std::string token_ = "ct-";
   catalog::Roster roster_;
-  std::array<Node, 3> nodes_;
+  std::array<Node, 4> nodes_;
   std::unique_ptr<wire::Loop> loop_ = wire::Loop::start("test").value();
 };
 
@@ -161,6 +164,25 @@ TEST_F(Borrowing, ACachingNodeCutsWhatAHolderWouldInEveryType) {
     const wire::Order order = put(type, holder);
     EXPECT_EQ(ask(kCaching, order).value(), all_are("missing"));
     EXPECT_EQ(ask_until_borrowed(order), ask(holder, order).value());
+  }
+}
+
+TEST_F(Borrowing, ALoanPassesThroughItsRelayWhichKeepsACopy) {
+  const wire::Order order = put(VoxelType::uint16);
+  const Answers expected = ask(0, order).value();
+  ASSERT_EQ(ask_until_borrowed(order, std::vector(kExtents, kRelay)), expected);
+  // It would borrow nothing for an ask like this one.
+  EXPECT_EQ(ask(kRelay, order, from(0, 1, 1000)).value(), expected);
+}
+
+TEST_F(Borrowing, ARelayThatIsUnknownOrTheNodeItselfIsPassedOver) {
+  for (const auto& [type, relay] : {std::pair{VoxelType::uint8, kCaching}, {VoxelType::int16, 77}}) {
+    const wire::Order order = put(type);
+    wire::Spreading relayed = from(0, 1);
+    relayed.relays.assign(kExtents, relay);
+    EXPECT_EQ(ask_until_borrowed(order, relayed.relays), ask(0, order).value());
+    relayed.relays.pop_back();
+    EXPECT_FALSE(ask(kCaching, order, relayed));
   }
 }
 
