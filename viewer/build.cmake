@@ -11,7 +11,7 @@ add_custom_command(
   OUTPUT ${built}/start.js ${built}/viewer.js ${built}/worker.js ${built}/viewer.css
   COMMAND ${ESBUILD} start=src/start.ts viewer=src/main.ts worker=src/worker/main.ts --bundle --minify --target=es2021
           --log-level=warning --outdir=${built}
-  COMMAND ${ESBUILD} src/style.css --minify --log-level=warning --outfile=${built}/viewer.css
+  COMMAND ${ESBUILD} src/page.css --bundle --minify --log-level=warning --outfile=${built}/viewer.css
   WORKING_DIRECTORY ${viewer}
   DEPENDS ${scripts} ${viewer}/tsconfig.json
   VERBATIM)

@@ -40,6 +40,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"/v1/scans/{name}/render", render_scan},
     {"/v1/scans/{name}/marks", list_marks},
     {"/v1/scans/{name}/marks/change", change_marks},
+    {"/v1/scans/{name}/marks/measure", measure_region},
     {"/v1/scans/{name}/stats", measure_scan},
     {"/v1/scans/{name}/watch", watch_box},
     {"/v1/scans/{name}", describe_scan},

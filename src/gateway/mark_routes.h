@@ -7,5 +7,7 @@ namespace microtome::gateway {
 
 Async<Result<Reply>> list_marks(Call call);
 Async<Result<Reply>> change_marks(Call call);
+// The statistics that a region would have. It stores nothing.
+Async<Result<Reply>> measure_region(Call call);
 
 }  // namespace microtome::gateway

@@ -117,8 +117,16 @@ def test_the_description_matches_the_api(cluster, gateway, tmp_path):
     assert set(api["components"]["schemas"]["Scan"]["properties"]) == described
     for path, item in api["paths"].items():
         target = path.format(name="phantom", version=1)
+        if "get" not in item:
+            assert (gateway.get(target).status, list(item)) == (405, ["post"])
+            continue
         box = "?version=1&size=1,1,1"
-        required = {"voxels": box, "watch": box, "export": "?format=nii"}.get(path.split("/")[-1], "")
+        required = {
+            "voxels": box,
+            "watch": box,
+            "export": "?format=nii",
+            "measure": "?" + query(points="[[0,0,0],[3,0,0],[0,3,0]]"),
+        }.get(path.split("/")[-1], "")
         assert gateway.get(target + required).status == (426 if "stream" in path else 200)
         for name in (each["name"] for each in item["get"].get("parameters", []) if "name" in each):
             answer = gateway.get(target + f"?{name}=1", Accept="image/png")

@@ -109,6 +109,7 @@ ROUTES = {
     "/v1/scans/{name}/levels": ("reader", ""),
     "/v1/scans/{name}/link": ("reader", ""),
     "/v1/scans/{name}/marks": ("lister", ""),
+    "/v1/scans/{name}/marks/measure": ("reader", "points=" + quote("[[0,0,0],[3,0,0],[0,3,0]]")),
     "/v1/scans/{name}/marks/change": (
         "marker",
         'changes=[{"do":"undo","id":"0000000000000000","revision":1}]',

@@ -149,7 +149,7 @@ export async function call(
   throw new Refusal(error, message);
 }
 
-async function ask<T>(token: string, path: string, form: URLSearchParams | null = null): Promise<T> {
+export async function ask<T>(token: string, path: string, form: URLSearchParams | null = null): Promise<T> {
   return (await (await call(token, path, form, "application/json")).json().catch(unreachable)) as T;
 }
 

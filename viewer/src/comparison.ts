@@ -159,7 +159,7 @@ export class Comparison {
     this.left.set(space.scan.name, new URLSearchParams(kept.fragment()));
   }
 
-  /** A row of the list returns to the view in which its scan was left, with its rulers and path. */
+  /** A row of the list returns to the view in which its scan was left, with its unsaved marks and path. */
   private resumed(link: URLSearchParams): URLSearchParams {
     const [view, listed] = [this.left.get(link.get("scan") ?? ""), link.get("listed")];
     if (!view || listed !== view.get("version")) return link;

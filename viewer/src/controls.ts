@@ -1,14 +1,14 @@
 // The toolbar and the keyboard.
 
 import { hasOwnColours, type DisplayWindow, type SlabMode } from "./api";
-import { find, setText, showNumber, toast } from "./dom";
+import { download, find, setText, showNumber, toast } from "./dom";
 import { stepTime, timePoints } from "./frames";
+import { KINDS, isKind, type Mark } from "./marks/mark";
+import { shows } from "./marks/seen";
 import type { Pane } from "./pane";
 import { removePoint, stepAlongPath } from "./path";
 import { addAtCrosshair, moveToCrosshair } from "./path_editing";
-import { goToRuler } from "./rulers";
 import type { Space } from "./space";
-import { shows } from "./shot";
 import { isPet } from "./suv";
 import { short, windowText } from "./text";
 import { TOOLS, type Tool } from "./tool";
@@ -103,19 +103,18 @@ function savePng(viewer: Viewer, { scan }: Space, pane: Pane): void {
   const version = String(pane.shown?.picture.version ?? scan.version);
   const { time = 0 } = (inVolume ? volume.plan?.exact : pane.shown?.shot.qualities[0]) ?? {};
   const which = (inVolume ? "3d" : pane.name) + (timePoints(scan) > 1 ? `-t${time + 1}` : "");
-  const [download, href] = [
-    `${scan.name}-v${version}-${which}.png`,
-    viewer.snapshot(inVolume ? volume : pane),
-  ];
-  Object.assign(document.createElement("a"), { download, href }).click();
+  download(`${scan.name}-v${version}-${which}.png`, viewer.snapshot(inVolume ? volume : pane));
 }
 
-/** Only a ruler that the reader can see is removed: the active pane's last, or else another pane's. */
-function removeRuler(view: View, panes: Pane[]): void {
-  const seen = panes.flatMap(({ shown }) =>
-    view.rulers.filter((ruler) => shown && shows(shown.shot, ruler)).reverse(),
-  );
-  view.rulers = view.rulers.filter((ruler) => ruler !== seen[0]);
+/** Only a mark in view is removed: the chosen one, or else an unsaved one, which is the first pane's last if it has any. */
+function removeMark({ marks }: Viewer, panes: Pane[]): void {
+  if (!marks) return;
+  const seen = (some: Mark[]): Mark[] =>
+    panes.flatMap(({ shown }) => some.filter((mark) => shown && shows(shown.shot, mark)).reverse());
+  const [mark] = [...seen(marks.chosen ? [marks.chosen] : []), ...seen(marks.open.view.unsaved)];
+  if (mark && marks.mayChange(mark)) marks.remove(mark);
+  else if (mark)
+    toast(marks.isSaving(mark) ? "That mark is still being saved." : "You may not change that mark.");
 }
 
 /** The keys that step through slices, or turn the curved pane, turn the 3-D one. */
@@ -166,7 +165,8 @@ function keyAction(key: string, shifted: boolean, viewer: Viewer): Action | null
     (/^[0-6]$/.test(key) && ((view, space) => applyPreset(view, space, Number(key)))) ||
     (["Delete", "Backspace"].includes(key) &&
       ((view, _, pane) =>
-        viewer.tool === "path" ? removePoint(view) : removeRuler(view, [pane, ...viewer.panes]))) ||
+        viewer.tool === "path" ? removePoint(view) : removeMark(viewer, [pane, ...viewer.panes]))) ||
+    (key === "Escape" && (() => viewer.marks && (viewer.marks.draft = viewer.marks.chosenId = null))) ||
     (key.toLowerCase() === "o" &&
       ((view) => (view.opacity = OPACITIES.find((each) => each > view.opacity) ?? 0))) ||
     (PATH_KEYS[key.toLowerCase()] ?? null)
@@ -184,6 +184,7 @@ export class Controls {
     private readonly saveLink: () => void,
   ) {
     for (const tool of TOOLS) find(`tool-${tool}`, HTMLButtonElement).onclick = () => this.choose(tool);
+    for (const kind of KINDS) find(`kind-${kind}`, HTMLButtonElement).onclick = () => this.choose(kind);
     for (const flag of TOGGLES) this.on(flag, "click", (view) => (view[flag] = !view[flag]));
     this.preset.append(
       ...PRESETS.map(({ name }, i) => new Option(`CT ${name.toLowerCase()}`, String(i + 1))),
@@ -196,23 +197,15 @@ export class Controls {
     this.onNumber("angle", -Infinity, (view, angle) => turnRoundPath(view, angle - view.angle));
     this.on("remove-point", "click", (view) => removePoint(view));
     this.on("clear-path", "click", (view) => Object.assign(view, { path: [], chosen: 0 }));
-    // The ruler that is shown becomes the last, which is the one that Delete removes.
-    this.on("next-ruler", "click", (view, space) => {
-      const ruler = view.rulers.shift();
-      if (!ruler) return;
-      view.rulers.push(ruler);
-      const holder = goToRuler(view, space, ruler);
-      this.viewer.active = this.viewer.panes.find(({ name }) => name === holder);
-    });
     this.on("undo", "click", () => this.viewer.history?.step(-1));
-    this.on("clear-rulers", "click", (view) => (view.rulers = []));
+    this.on("clear-rulers", "click", (view) => (view.unsaved = []));
     this.on("opacity", "input", (view) => (view.opacity = this.opacity.valueAsNumber));
     this.on("clear-labels", "click", (view) => (view.labels = null));
     this.on("enlarge", "click", (view, _, pane) => (view.only = view.only ? null : pane.name));
     this.on("reset", "click", (view, space) => {
-      const { only, rulers, path, chosen, labels, labelsVersion } = view;
+      const { only, unsaved, path, chosen, labels, labelsVersion } = view;
       const volume = view.volume && initialVolume(space);
-      Object.assign(view, initialView(space), { only, rulers, path, chosen, labels, labelsVersion, volume });
+      Object.assign(view, initialView(space), { only, unsaved, path, chosen, labels, labelsVersion, volume });
     });
     this.on("as-stored", "click", (view, space) => {
       alignWithStack(view, space);
@@ -259,12 +252,13 @@ export class Controls {
       const button = find(id, HTMLButtonElement);
       if (button.ariaPressed !== String(down)) button.ariaPressed = String(down);
     };
-    for (const tool of TOOLS) press(`tool-${tool}`, tool === this.viewer.tool);
+    const chosen = this.viewer.tool;
+    for (const tool of TOOLS) press(`tool-${tool}`, tool === (isKind(chosen) ? "ruler" : chosen));
+    for (const kind of KINDS) press(`kind-${kind}`, kind === chosen);
     find("sides", HTMLElement).dataset.tool = this.viewer.tool;
     find("tools", HTMLFieldSetElement).disabled = !this.viewer.open;
-    const { path = [], rulers = [], labels = null } = this.viewer.open?.view ?? {};
+    const { path = [], labels = null } = this.viewer.open?.view ?? {};
     find("path-tools", HTMLElement).hidden = this.viewer.tool !== "path" && path.length === 0;
-    find("ruler-tools", HTMLElement).hidden = this.viewer.tool !== "ruler" && rulers.length === 0;
     find("undo", HTMLButtonElement).disabled = !this.viewer.history?.canUndo;
     for (const id of ["labels-tools", "label-reading"]) find(id, HTMLElement).hidden = labels === null;
     find("window-tools", HTMLElement).hidden =
@@ -329,7 +323,7 @@ export class Controls {
   }
 
   private onKey(event: KeyboardEvent): void {
-    const typing = document.activeElement?.closest("input, select, dialog");
+    const typing = document.activeElement?.closest("input, select, textarea, dialog");
     // Many keyboards need AltGr for brackets, and Windows reports that as Ctrl and Alt.
     const modified = (event.ctrlKey || event.altKey) && !event.getModifierState("AltGraph");
     const letter = event.key.toLowerCase();
@@ -340,7 +334,8 @@ export class Controls {
     if (typing || modified || event.metaKey) return;
     const [tool, button, field] = [TOOL_KEYS[letter], BUTTON_KEYS[letter], FIELD_KEYS[letter]];
     const action = keyAction(event.key, event.shiftKey, this.viewer);
-    if (tool) this.choose(tool);
+    const kind = KINDS.findIndex((each) => each === this.viewer.tool);
+    if (tool) this.choose(tool === "ruler" ? (KINDS[kind + 1] ?? tool) : tool);
     else if (button) find(button, HTMLButtonElement).click();
     else if (action) this.act(action, event);
     else if (field) typeIn(find(field, HTMLInputElement));

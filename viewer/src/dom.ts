@@ -40,6 +40,11 @@ export function resize(canvas: HTMLCanvasElement, width: number, height: number)
   if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
 }
 
+/** Has the browser save what is at `href` as a file. */
+export function download(name: string, href: string): void {
+  Object.assign(document.createElement("a"), { download: name, href }).click();
+}
+
 const TOAST_MS = 4000;
 let toastTimer = 0;
 

@@ -4,6 +4,7 @@ import { claimsOf } from "./claims";
 import { ClassSocket } from "./class_socket";
 import { find, setText } from "./dom";
 import { followLink } from "./link";
+import type { Mark } from "./marks/mark";
 import { nameText } from "./text";
 import type { Viewer } from "./viewer";
 
@@ -86,6 +87,10 @@ export class Following {
     const next = followLink(link, space).view;
     // The direction of a step in time lets the viewer fetch the next time points ahead.
     const timeStep = next.time === view.time ? view.timeStep : next.time === view.time - 1 ? -1 : 1;
+    // A mark that has not changed keeps its statistics.
+    const same = (mark: Mark): Mark =>
+      view.unsaved.find(({ points }) => String(points) === String(mark.points)) ?? mark;
+    next.unsaved = next.unsaved.map(same);
     Object.assign(view, next, { timeStep, labels: null });
     viewer.active = viewer.panes.find(({ name }) => name === link.get("active")) ?? viewer.panes[0];
     viewer.changed();

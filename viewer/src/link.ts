@@ -3,12 +3,12 @@
 import type { Scan } from "./api";
 import { colourMapNamed } from "./colour_maps";
 import { MAX_CHANNELS, channelCount, chooseChannel, inkOf, mayMix, timePoints, type Ink } from "./frames";
+import { readMarks, writeMarks } from "./marks/links";
 import { MAX_POINTS } from "./path";
 import type { Space } from "./space";
 import { clamp, length, subtract, type Vec } from "./vector";
 import {
   ALL_PANES,
-  MAX_RULERS,
   MAX_ZOOM,
   MIN_ZOOM,
   PANES,
@@ -50,7 +50,7 @@ export function encodeLink(scan: Scan, view: View, active: PaneName = "axial"): 
   }
   if (view.only) link.set("only", view.only);
   else if (active !== "axial") link.set("active", active);
-  for (const [from, to] of view.rulers) link.append("ruler", join(...from, ...to));
+  writeMarks(link, view.unsaved);
   if (view.path.length > 0) {
     link.set("path", join(...view.path.flat()));
     link.set("angle", join(view.angle));
@@ -153,10 +153,7 @@ function applyLink(link: URLSearchParams, view: View, scan: Scan): void {
   const [thickness = 0] = numbers(link.get("thickness"), 1) ?? [];
   if (thickness > 0) view.thickness = thickness;
   view.only = ALL_PANES.find((pane) => pane === link.get("only")) ?? null;
-  for (const text of link.getAll("ruler").slice(0, MAX_RULERS)) {
-    const ends = numbers(text, 6);
-    if (ends) view.rulers.push([vectorAt(ends, 0), vectorAt(ends, 3)]);
-  }
+  view.unsaved = readMarks(link);
   const count = Math.floor((link.get("path")?.split(",").length ?? 0) / 3);
   const path = count <= MAX_POINTS && numbers(link.get("path"), 3 * count);
   if (path) view.path = Array.from({ length: count }, (_, i) => vectorAt(path, 3 * i));
@@ -188,9 +185,9 @@ export function followLink(link: URLSearchParams, space: Space): { view: View; n
     };
   const madeFor = versionOf(link);
   if (madeFor === undefined) {
-    if (version === 1 || view.rulers.length === 0) return { view, notice: plain };
+    if (version === 1 || view.unsaved.length === 0) return { view, notice: plain };
     const notice = `This link does not say which version it measured, so its rulers are not drawn on version ${version}.`;
-    return { view: { ...view, rulers: [] }, notice };
+    return { view: { ...view, unsaved: [] }, notice };
   }
   if (madeFor === version) return { view, notice: plain };
   const marks = marksOf(view);

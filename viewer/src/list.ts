@@ -1,6 +1,7 @@
 // The side bar: the searchable list of scans, and the facts about the open one.
 
 import type { Scan, ScanPage } from "./api";
+import { isAttended } from "./attention";
 import { description, shownAttributes } from "./attributes";
 import { find, make, setText } from "./dom";
 import { channelCount, timePoints } from "./frames";
@@ -14,7 +15,6 @@ import { dimensions, nameText, sentence, short } from "./text";
 const TYPING_PAUSE_MS = 150;
 const REFRESH_MS = 15_000;
 const UNATTENDED_REFRESH_MS = 120_000; // A listing costs a gateway more than all else that an idle viewer does.
-const ATTENDED_MS = 60_000; // After the reader's last input.
 const RETRY_MS = 2000;
 const PAGE = 100;
 const NOTHING: ScanPage & { search: string } = { search: "", scans: [], more: false };
@@ -48,12 +48,9 @@ export class ScanList {
     };
     this.more.onclick = () => void this.load(PAGE);
     find("refresh", HTMLButtonElement).onclick = this.refresh.bind(this);
-    let inputMs = 0;
-    for (const type of ["pointermove", "pointerdown", "keydown", "wheel", "focus"])
-      addEventListener(type, () => (inputMs = performance.now()), { passive: true });
     setInterval(() => {
       const now = performance.now();
-      const usualMs = now - inputMs < ATTENDED_MS ? REFRESH_MS : UNATTENDED_REFRESH_MS;
+      const usualMs = isAttended() ? REFRESH_MS : UNATTENDED_REFRESH_MS;
       if (!document.hidden && now - this.loadedMs >= (this.due ? RETRY_MS : usualMs)) this.refresh();
     }, RETRY_MS / 2);
   }

@@ -10,6 +10,7 @@ import { FrameTools } from "./frame_tools";
 import { FusionTools, fuse } from "./fusion_tools";
 import { ScanList } from "./list";
 import { Login } from "./login";
+import { MarkPanel } from "./marks/panel";
 import { Presenting } from "./presenting";
 import { Rows } from "./rows";
 import { Scans } from "./scans";
@@ -47,6 +48,7 @@ const comparison: Comparison = new Comparison(
       frameTools.refresh();
       fusionTools.refresh();
       volumeTools.refresh();
+      markPanel.refresh();
       comparison.refresh();
       presenting.refresh();
       following.refresh();
@@ -87,6 +89,7 @@ const controls = new Controls(comparison, saveLink);
 const frameTools = new FrameTools(comparison);
 const fusionTools = new FusionTools(comparison);
 const volumeTools = new VolumeTools(comparison);
+const markPanel = new MarkPanel(comparison);
 const elsewhere = new Elsewhere(login, () => comparison.focused.open?.space.scan);
 const presenting = new Presenting(login, comparison);
 const following = new Following(comparison.first);
@@ -105,6 +108,7 @@ function forget(keepLink: boolean): void {
   studies.show(null);
   list.select(link.get("scan"));
   comparison.signOut(link);
+  markPanel.refresh();
   saveLink();
 }
 

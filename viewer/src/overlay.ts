@@ -11,7 +11,7 @@ import { cssColour, heatRange } from "./palette";
 import { PATH_COLOUR, drawPath } from "./path_drawing";
 import { whose, type Kinship } from "./patients";
 import { stroke, type Pen } from "./pen";
-import { lastInPane, rightOf, shows, toPane, type Placed, type Point, type Shot } from "./shot";
+import { rightOf, toPane, type Placed, type Point, type Shot } from "./shot";
 import { isPet, suvFactor } from "./suv";
 import { distance, nameText, rangeText, short, windowText } from "./text";
 import { AXES, along, clamp, cross, dot, largest, length, scale, subtract, unit, type Vec } from "./vector";
@@ -72,7 +72,7 @@ function fit(pen: Pen, text: string, width: number, lines: number, style: TextSt
 }
 
 /** Text that would cross an edge of the pane is moved inside it. */
-function write(pen: Pen, text: string, at: Point, style: TextStyle = {}): void {
+export function write(pen: Pen, text: string, at: Point, style: TextStyle = {}): void {
   setFont(pen, style);
   pen.textBaseline = "middle";
   const { width } = pen.measureText(text);
@@ -117,19 +117,6 @@ function drawLevel(pen: Pen, shot: Shot, place: Vec): void {
   const [x, y] = toPane(shot, [0, place[1], 0]);
   for (const edge of [LETTER_ROOM, shot.size[0] - LETTER_ROOM])
     stroke(pen, `${TEXT}b0`, 1, [x + 24 * Math.sign(edge - x), y], [edge, y]);
-}
-
-function drawRuler(pen: Pen, shot: Shot, ends: [Vec, Vec]): void {
-  const [from, to] = [toPane(shot, ends[0]), toPane(shot, ends[1])];
-  stroke(pen, "#000a", 3.5, from, to);
-  stroke(pen, "#7dfbe0", 1.5, from, to);
-  pen.fillStyle = "#7dfbe0";
-  for (const [x, y] of [from, to]) pen.fillRect(x - 2.5, y - 2.5, 5, 5);
-  const end = from[0] > to[0] ? lastInPane(to, from, shot.size) : lastInPane(from, to, shot.size);
-  // What a slab shows at the two ends may lie at different depths.
-  const label =
-    distance(length(subtract(...ends)), shot.space.unit) + (shot.slab === "none" ? "" : ", projected");
-  if (end) write(pen, label, [end[0] + 9, end[1] - 10], { colour: "#7dfbe0", size: 13, bold: true });
 }
 
 function drawScaleBar(pen: Pen, shot: Placed): void {
@@ -330,7 +317,6 @@ export function drawAnnotations(
     display: displayCaptions(shot, picture),
   };
   const written = drawCaptions(pen, shot, corners, picture, remarks);
-  for (const ruler of view.rulers) if (shows(shot, ruler)) drawRuler(pen, shot, ruler);
   return written;
 }
 

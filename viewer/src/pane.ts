@@ -2,6 +2,8 @@
 
 import type { AnyRequest, Failure } from "./api";
 import { context2d, make, resize } from "./dom";
+import { drawMarks } from "./marks/drawing";
+import type { Marks } from "./marks/marks";
 import { CURVED_PANE, type Greys, type Picture } from "./messages";
 import { EXACT } from "./quality";
 import { drawAnnotations, drawWarning, type Remarks, type Warning } from "./overlay";
@@ -75,6 +77,7 @@ export class Pane {
   private spare: ArrayBuffer | null = null; // The picture before it, for the worker to use again.
   private drawnKey = "";
   private drawnViewKey = "";
+  private drawnMarks: unknown[] = [];
 
   constructor(
     readonly name: PaneName,
@@ -192,7 +195,7 @@ export class Pane {
     this.describe([], null);
   }
 
-  draw(view: View | null, { trouble, confirmed, ...remarks }: Standing): void {
+  draw(view: View | null, { trouble, confirmed, ...remarks }: Standing, marks: Marks | null): void {
     if (!this.visible) {
       this.emptiedMs = performance.now();
       return;
@@ -206,9 +209,11 @@ export class Pane {
       JSON.stringify([view, canTrace(), this.shown?.shot.space.scan.attributes, remarks]),
     ];
     // Drawing a large pane takes as long as merging its slice, so the crosshair waits for a picture that is due.
-    const viewDrawn = viewKey === this.drawnViewKey || (this.asked.length > 0 && !warning);
+    const drawnMarks = [marks?.all, marks?.draft, marks?.chosenId];
+    const same = viewKey === this.drawnViewKey && drawnMarks.every((each, i) => each === this.drawnMarks[i]);
+    const viewDrawn = same || (this.asked.length > 0 && !warning);
     if (key === this.drawnKey && viewDrawn && !this.fresh) return;
-    [this.drawnKey, this.drawnViewKey] = [key, viewKey];
+    [this.drawnKey, this.drawnViewKey, this.drawnMarks] = [key, viewKey, drawnMarks];
 
     const [width, height] = this.size;
     resize(this.canvas, Math.round(width * devicePixelRatio), Math.round(height * devicePixelRatio));
@@ -218,6 +223,7 @@ export class Pane {
     const { shown } = this;
     const captions =
       view && shown ? drawAnnotations(this.pen, this.name, shown.shot, shown.picture, view, remarks) : [];
+    if (marks && shown) captions.push(...drawMarks(this.pen, shown.shot, marks));
     if (warning) drawWarning(this.pen, this.size, warning);
     this.describe(captions, warning);
     if (this.fresh) this.announce();

@@ -1,19 +1,22 @@
 // What the mouse, a pen or a finger does in a pane.
 
-import { toast } from "./dom";
+import { MarkPress, choosePressed, hover } from "./marks/gestures";
+import { KINDS, type Kind } from "./marks/mark";
+import type { Marks } from "./marks/marks";
 import type { Pane } from "./pane";
 import { PathPress, type Placing } from "./path_editing";
-import { nearest, type Press } from "./path_picking";
-import { holds, toPane, toPlane, toWorld, type Point, type Shot } from "./shot";
+import type { Press } from "./path_picking";
+import { toPlane, toWorld, type Point, type Shot } from "./shot";
 import type { Space } from "./space";
 import type { Tool } from "./tool";
-import { add, subtract, type Vec } from "./vector";
-import { MAX_RULERS, normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
+import type { Vec } from "./vector";
+import { normalOf, pan, pointAt, scrub, turn, turnRoundPath, zoomAbout, type View } from "./view";
 import type { Viewer } from "./viewer";
 
 interface Grip extends Press, Placing {
   space: Space;
   pane: Pane;
+  marks: Marks;
 }
 
 /** Called for each movement of a drag, with the place, the step that led there and what is now on screen. */
@@ -33,22 +36,12 @@ function pressPath(grip: Grip): Drag {
   return Object.assign(press.drag.bind(press), { end: press.release.bind(press) });
 }
 
-/** Moves the end of a ruler, if one is pressed. It stays in the ruler's own plane. */
-function holdRulerEnd({ view, shot: first, start, reach }: Grip): Drag | null {
-  const rulers = view.rulers.filter((ruler) => holds(first, ruler));
-  const found = nearest(
-    rulers.flat().map((end) => toPane(first, end)),
-    start,
-    reach,
-  );
-  const [ruler, end] = [rulers[found >> 1], found % 2 ? 1 : 0] as const;
-  if (!ruler) return null;
-  const aside = subtract(ruler[end], toWorld(first, start));
-  return (at, _, shot) => {
-    const point = add(toWorld(shot, at), aside);
-    if (holds(shot, [ruler[end ? 0 : 1], point])) ruler[end] = point;
+const pressMark =
+  (kind: Kind) =>
+  (grip: Grip): Drag => {
+    const press = new MarkPress(grip, grip.marks, kind);
+    return Object.assign(press.drag.bind(press), { end: press.release.bind(press) });
   };
-}
 
 const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
   navigate:
@@ -97,29 +90,15 @@ const DRAGS: Record<Tool | "tilt" | "spin" | "orbit", (grip: Grip) => Drag> = {
       turnRoundPath(view, dx * DEGREES_PER_PIXEL);
     },
   path: pressPath,
-  ruler: (grip) => {
-    const { view, shot, start } = grip;
-    if (shot.line) {
-      toast("A reformat bends distances. Measure in a flat pane.");
-      return () => null;
-    }
-    const moving = holdRulerEnd(grip);
-    if (moving) return moving;
-    if (view.rulers.length === MAX_RULERS) {
-      toast(`A view holds ${MAX_RULERS} rulers. J goes to each in turn, and Delete removes the one in view.`);
-      return () => null;
-    }
-    const anchor = toWorld(shot, start);
-    const ends: [Vec, Vec] = [anchor, anchor];
-    view.rulers.push(ends);
-    // The end follows the pointer only while the pane shows the slice in which the ruler began.
-    return (at, _, shot) => {
-      if (holds(shot, [anchor, toWorld(shot, at)])) ends[1] = toWorld(shot, at);
-    };
-  },
+  ruler: pressMark("ruler"),
+  angle: pressMark("angle"),
+  region: pressMark("region"),
+  point: pressMark("point"),
 };
 
-function pointAtPress({ view, space, pane, shot, start }: Grip): void {
+function pointAtPress(grip: Grip): void {
+  const { view, space, pane, shot, start, marks } = grip;
+  choosePressed(grip, marks);
   pointAt(view, space, pane.name, toWorld(shot, start));
 }
 
@@ -129,6 +108,7 @@ const CLICKS: Partial<Record<keyof typeof DRAGS, (grip: Grip) => void>> = {
   tilt: pointAtPress,
   orbit: pointAtPress,
   path: (grip) => new PathPress(grip).release(),
+  ...Object.fromEntries(KINDS.map((kind) => [kind, (grip: Grip) => pressMark(kind)(grip).end?.()])),
 };
 
 function chooseDrag(event: PointerEvent, pane: Pane, tool: Tool): keyof typeof DRAGS {
@@ -170,14 +150,14 @@ class Gesture {
   }
 
   down(touched: Pane, event: PointerEvent): void {
-    const { open, tool, token } = this.viewer;
+    const { open, tool, token, marks } = this.viewer;
     this.fingers.delete(event.pointerId);
     const pane = (this.pane = this.fingers.size > 0 && this.pane ? this.pane : touched);
     this.presses = open ? [...this.presses.slice(-1), { view: open.view, cursor: open.view.cursor }] : [];
-    if (!open || !pane.shown) return;
+    if (!open || !marks || !pane.shown) return;
     const start = pane.locate(event);
     const reach = event.pointerType === "touch" ? FINGER_REACH : MOUSE_REACH;
-    const grip = { ...open, pane, start, shot: pane.shown.shot, reach, token };
+    const grip = { ...open, pane, start, shot: pane.shown.shot, reach, token, marks };
     this.fingers.set(event.pointerId, start);
     this.held?.drag?.end?.();
     this.held = this.fingers.size > 1 ? null : { grip, kind: chooseDrag(event, pane, tool), last: start };
@@ -216,6 +196,8 @@ function listenForDrags(viewer: Viewer, pane: Pane, gesture: Gesture): void {
   element.onpointermove = (event) => {
     viewer.pointer = event;
     gesture.move(event);
+    if (viewer.marks && pane.shown && !viewer.dragged)
+      hover(viewer.marks, pane.shown.shot, pane.locate(event));
     viewer.changed(event.timeStamp);
   };
 }
@@ -255,7 +237,7 @@ export function listenToPointer(viewer: Viewer): void {
     listenForWheel(viewer, pane);
     pane.element.oncontextmenu = () => false;
     pane.element.ondblclick = () => {
-      if (!viewer.open || viewer.tool === "path") return;
+      if (!viewer.open || ["path", "point", "angle"].includes(viewer.tool)) return;
       gesture.undoClicks();
       viewer.open.view.only = viewer.open.view.only ? null : pane.name;
       viewer.changed();

@@ -5,6 +5,8 @@ import { ClassSocket } from "./class_socket";
 import { find, setText, toast } from "./dom";
 import { encodeLink } from "./link";
 import type { Login } from "./login";
+import { isStored, type Mark } from "./marks/mark";
+import type { Marks } from "./marks/marks";
 import { nameText, sentence } from "./text";
 import type { Viewer } from "./viewer";
 
@@ -13,6 +15,15 @@ type Kept = Presentation & { visit: string; number: number };
 
 const KEY = "microtome-presentation";
 const MAX_VIEW_BYTES = 12 * 1024;
+
+/** Guests may not read stored marks, so they are sent the shape of the one that the presenter is drawing or has chosen. */
+function shownMarks(marks?: Marks | null): Mark[] {
+  if (!marks) return [];
+  const { unsaved, time } = marks.open.view;
+  const one = marks.draft ?? marks.chosen;
+  const fits = one && (one.time ?? time) === time && marks.hasPlace(one) && !(isStored(one) && one.outdated);
+  return fits ? [one, ...unsaved.filter(({ id }) => id !== one.id)] : unsaved;
+}
 
 export class Presenting {
   private readonly dialog = find("presentation", HTMLDialogElement);
@@ -77,7 +88,7 @@ export class Presenting {
     const open = viewer?.open;
     // An overlay is another scan, of which guests must not even learn the name. A 3-D view would be cast anew for
     // each of them.
-    const shared = { labels: null, volume: null };
+    const shared = { labels: null, volume: null, unsaved: shownMarks(viewer?.marks) };
     const view = open && encodeLink(open.space.scan, { ...open.view, ...shared }, viewer.active?.name);
     const fits = !!view && view.length <= MAX_VIEW_BYTES;
     if (fits && view !== this.sent) this.send(kept, view);

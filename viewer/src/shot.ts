@@ -45,7 +45,6 @@ const CURVED_MARGIN = 1.25; // Room for the captions.
 const SMALL_PLANE_VOXELS = 1 << 21;
 const SMALL_STACK_VOXELS = 1 << 23;
 const PLANES_AT_THE_ENDS = 3; // The most that a slab has beyond one for each voxel of its thickness.
-const MAX_RULER_SLOPE = 1e-3;
 
 /**
  * A coarser level also merges slices. A scan that is cheap to cut whole is spared that, and so is a stack of
@@ -187,17 +186,6 @@ export const depthOf = (shot: Shot, point: Vec): number => dot(subtract(point, s
 export function inSlice(shot: Shot, point: Vec, orSlab = false): boolean {
   const slab = orSlab && shot.slab !== "none" ? shot.thickness : 0;
   return !!shot.line || Math.abs(depthOf(shot, point)) <= Math.max(shot.space.step(normalOf(shot)), slab) / 2;
-}
-
-/** Whether a ruler lies flat in the slice, so that it is drawn at its true length. */
-export function holds(shot: Shot, [from, to]: readonly [Vec, Vec]): boolean {
-  const [normal, line] = [normalOf(shot), subtract(to, from)];
-  return !shot.line && inSlice(shot, from) && Math.abs(dot(line, normal)) <= MAX_RULER_SLOPE * length(line);
-}
-
-/** Whether any of a ruler can be seen in the pane. */
-export function shows(shot: Shot, ruler: readonly [Vec, Vec]): boolean {
-  return holds(shot, ruler) && lastInPane(toPane(shot, ruler[0]), toPane(shot, ruler[1]), shot.size) !== null;
 }
 
 /** Where a request's first pixel is in the pane, and then the next in its row and in its column. */

@@ -3,6 +3,7 @@
 import type { DisplayWindow, Scan, SlabMode } from "./api";
 import { channelCount, initialFrames, stepTime, type Frames } from "./frames";
 import type { ColourMap } from "./colour_maps";
+import type { Mark } from "./marks/mark";
 import type { Space } from "./space";
 import { SUV_RANGE, suvFactor } from "./suv";
 import {
@@ -55,7 +56,7 @@ export interface View extends Frames {
   slab: SlabMode;
   thickness: number;
   only: PaneName | null; // The pane that fills the window.
-  rulers: [Vec, Vec][];
+  unsaved: Mark[]; // The marks that are not stored. A change replaces the array.
   path: Vec[];
   chosen: number; // The point of the path that the keys act on.
   angle: number; // Of the curved pane round the path, in degrees.
@@ -74,7 +75,6 @@ export interface Open {
 }
 
 export const DEFAULT_OPACITY = 0.4;
-export const MAX_RULERS = 20;
 export const MIN_ZOOM = 0.1;
 export const MAX_ZOOM = 100_000;
 const DEGREES_PER_LAYER = 2;
@@ -135,7 +135,7 @@ export function initialView(space: Space): View {
     slab: "none",
     thickness: Number((space.span() / 25).toPrecision(1)),
     only: null,
-    rulers: [],
+    unsaved: [],
     path: [],
     chosen: 0,
     angle: 0,
@@ -157,8 +157,9 @@ export function carriedOver(old: View, space: Space): View {
 }
 
 /** What `carriedOver` leaves behind that the reader will miss, as in "rulers and labels". */
-export function marksOf({ rulers, path, labels }: View): string {
-  const marks = [path.length > 0 && "path", rulers.length > 0 && "rulers", labels !== null && "labels"];
+export function marksOf({ unsaved, path, labels }: View): string {
+  const drawn = unsaved.every(({ kind }) => kind === "ruler") ? "rulers" : "unsaved marks";
+  const marks = [path.length > 0 && "path", unsaved.length > 0 && drawn, labels !== null && "labels"];
   return marks.filter(Boolean).join(" and ");
 }
 

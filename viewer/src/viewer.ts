@@ -7,6 +7,7 @@ import { Banner } from "./banner";
 import { clearNotices, make, notify } from "./dom";
 import { Labels } from "./labels";
 import { encodeLink, followLink, versionOf } from "./link";
+import { Marks } from "./marks/marks";
 import { PROBE_PANE, type Greys, type Removal } from "./messages";
 import { heatRange } from "./palette";
 import { Pane, greysOf, sameGreys, type Standing } from "./pane";
@@ -74,6 +75,7 @@ export class Viewer {
   pointer: MouseEvent | null = null; // Its last move over the panes.
   dragged: Pane | null = null; // While a button or a finger is down.
   history: History | null = null;
+  marks: Marks | null = null;
   company: Kinship | null = null; // With the scan beside this one.
   readonly grid = make("div", "panes idle");
   readonly volume = new VolumePane(this);
@@ -165,7 +167,7 @@ export class Viewer {
 
   /** Shows the scan that a link names, as the link describes it. */
   show(link: URLSearchParams): void {
-    [this.name, this.link, this.open, this.history] = [link.get("scan"), link, null, null];
+    [this.name, this.link, this.open, this.history, this.marks] = [link.get("scan"), link, null, null, null];
     for (const pane of [...this.panes, this.volume]) pane.clear();
     this.reopen();
     this.probe.reset();
@@ -201,11 +203,15 @@ export class Viewer {
 
   /** A pane as a PNG's data URL. It has every warning, and does not name the patient. */
   snapshot(pane: Pane | VolumePane): string {
-    pane.draw(this.open?.view ?? null, {
-      ...this.standing(),
-      caution: this.labels.fullCaution,
-      company: null,
-    });
+    pane.draw(
+      this.open?.view ?? null,
+      {
+        ...this.standing(),
+        caution: this.labels.fullCaution,
+        company: null,
+      },
+      this.marks,
+    );
     return pane.canvas.toDataURL("image/png");
   }
 
@@ -275,8 +281,21 @@ export class Viewer {
     requestAnimationFrame(this.draw.bind(this));
   }
 
-  private afterInput({ view, space }: Open): void {
-    if (this.history?.view !== view) this.history = new History(view);
+  private afterInput(open: Open): void {
+    const { view, space } = open;
+    if (this.history?.view !== view) {
+      const { token } = this;
+      this.history = new History(view);
+      const marks: Marks = (this.marks = new Marks(open, token, this.history, {
+        changed: () => this.changed(),
+        // The reader must hear of a failure even after leaving the scan, unless they have signed out.
+        notify: (text) =>
+          this.token === token &&
+          this.notify("marks", marks === this.marks ? text : `${nameText(space.scan.name)}: ${text}`),
+      }));
+    }
+    this.marks?.tick();
+    if (this.marks?.draft && !this.dragged && this.tool !== "angle") this.marks.draft = null;
     if (!this.dragged) this.history.record();
     // Beside a linked scan, the pane that the reader moved has decided for both.
     if (!this.cursor || this.cursor === view.cursor || !this.element.classList.contains("focused")) return;
@@ -359,7 +378,7 @@ export class Viewer {
   private draw(): void {
     this.drawing = false;
     const standing = this.standing();
-    for (const pane of [...this.panes, this.volume]) pane.draw(this.open?.view ?? null, standing);
+    for (const pane of [...this.panes, this.volume]) pane.draw(this.open?.view ?? null, standing, this.marks);
     this.banner.show(this.open?.space.scan);
     this.events.drawn();
   }

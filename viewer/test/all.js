@@ -1,5 +1,6 @@
 import "./attributes.test.js";
 import "./connection.test.js";
+import "./deeds.test.js";
 import "./depth.test.js";
 import "./fusion.test.js";
 import "./layers.test.js";
