@@ -109,6 +109,8 @@ Result<> plant_phantom(const Testbed& testbed, EventRecord& record) {
   if (!reference::repeats(scan.seed)) return fail(Code::invalid, "only a repeating phantom can be computed");
   MT_TRY(store::computed::check_shape(geometry::shape_of(info)));
   info.name = scan.name;
+  info.volume.window = {1500.0 + reference::phantom_lift(scan.seed),
+                        2500};  // About what an ingest would find.
   info.voxels_crc32 = voxels_crc32(scan);
   const auto bytes = static_cast<std::uint64_t>(scan.bytes());
   const catalog::PendingIngest ingest = MT_TRY(testbed.directory->begin_ingest(scan.name, true, {bytes}));

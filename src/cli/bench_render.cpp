@@ -100,6 +100,7 @@ Action declare_render(CLI::App& app) {
   app.add_option("--presets", arguments->presets, "By default all four")->delimiter(',');
   add_numbers(app, "--size", "WxH", arguments->size, "In pixels; 512x512 by default");
   app.add_option("--pixel", view.pixel, "A pixel's side, in millimetres; by default the scan fits");
+  app.add_option("--level", view.level, "By default it suits the pixels");
   app.add_option("--step", view.step, "Between samples, in voxels")->capture_default_str();
   app.add_option("--frames", arguments->frames, "In each lap")
       ->check(CLI::Range(1, 3600))
