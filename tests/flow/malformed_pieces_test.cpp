@@ -53,6 +53,11 @@ class MalformedPieces : public testing::Test {
   std::shared_ptr<Record> record;
 };
 
+TEST_F(MalformedPieces, AnAsideIsRefusedForAJobThatTakesNone) {
+  expect_damaged(piece(wire::kAside, {kCube, 1}, 1).view());
+  expect_whole_without_the_node();
+}
+
 TEST_F(MalformedPieces, AreRefusedIfCutShortOrMisnamed) {
   const Bytes sound = piece(kName, {kCube, 0}, 1);
   for (std::size_t size = 1; size < sound.size(); ++size) expect_damaged(sound.view().first(size));

@@ -17,6 +17,9 @@ microtome_fuzzer(segmentation formats/precomputed/segmentation.cpp mt_base)
 microtome_fuzzer(render render/layer_code.cpp mt_render mt_reference)
 target_sources(render_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/render/picture.cpp ${PROJECT_SOURCE_DIR}/src/render/scene.cpp)
 target_include_directories(render_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+microtome_fuzzer(ray node/ray_work.cpp mt_node mt_reference)
+target_sources(ray_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/ops/render.cpp ${PROJECT_SOURCE_DIR}/src/render/scene_code.cpp)
+target_include_directories(ray_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 microtome_fuzzer(wire wire/frames.cpp mt_ops)
 
 # The readers are too many to compile twice, so a sanitized build gives their library the coverage.
