@@ -18,6 +18,7 @@ constexpr std::size_t kLeaseStep = 4 * kMiB;
 struct Attempt {
   std::shared_ptr<const render::Scene> scene;
   Rendering rendering;  // With room for its pixels.
+  std::atomic<bool> whole = false;
 };
 
 // From the engine's thread to the caller's.
@@ -36,8 +37,9 @@ class Inbox : public ops::RenderJob::Receiver {
     fixed_bytes_ = scene.image_bytes() + (2 * render::Layer::bytes_for(scene, scene.window()));
     return admit(0);
   }
-  void begin(Attempt attempt) {
-    post([&] { mail_ = {.attempt = std::make_shared<Attempt>(std::move(attempt))}; });
+  void begin(std::shared_ptr<const render::Scene> scene, Rendering rendering) {
+    attempt_ = std::make_shared<Attempt>(std::move(scene), std::move(rendering));
+    post([&] { mail_ = {.attempt = attempt_}; });
   }
   // A piece may be copied once before it is folded.
   Result<> admit(std::size_t bytes) override {
@@ -49,6 +51,7 @@ class Inbox : public ops::RenderJob::Receiver {
   void take(std::size_t cube, Bytes piece) override {
     post([&] { mail_.pieces.emplace_back(cube, std::move(piece)); });
   }
+  [[nodiscard]] bool has_enough() const override { return attempt_->whole; }
   void end(Result<Slice> outcome) {
     post([&] { mail_.outcome = std::move(outcome); });
   }
@@ -67,6 +70,7 @@ class Inbox : public ops::RenderJob::Receiver {
   }
 
   const std::function<Result<>(std::size_t)> lease_;
+  std::shared_ptr<Attempt> attempt_;
   std::size_t fixed_bytes_ = 0;
   std::size_t leased_ = 0;
   std::mutex mutex_;
@@ -88,16 +92,15 @@ class RenderOperation : public Operation {
                                            scene, inbox_, attempt.listener));
     MT_TRY(inbox_->reserve(*scene));
     const std::shared_ptr<std::byte> image = MT_TRY(attempt.images.take(scene->image_bytes()));
-    inbox_->begin({scene,
-                   {.scan = {attempt.version, &info},
-                    .width = view.width,
-                    .height = view.height,
-                    .level = request.level,
-                    .coarse = options_.coarse || request.level > render::suitable_level(info, view),
-                    .look = view.look,
-                    .sight = render::sight_of(info.volume, view),
-                    .pixels = {image.get(), scene->image_bytes()},
-                    .storage = image}});
+    inbox_->begin(scene, {.scan = {attempt.version, &info},
+                          .width = view.width,
+                          .height = view.height,
+                          .level = request.level,
+                          .coarse = options_.coarse || request.level > render::suitable_level(info, view),
+                          .look = view.look,
+                          .sight = render::sight_of(info.volume, view),
+                          .pixels = {image.get(), scene->image_bytes()},
+                          .storage = image});
     return job;
   }
 
@@ -117,9 +120,10 @@ Result<Rendering> fold(Inbox& inbox) {
       attempt = mail.attempt;
     }
     for (const auto& [cube, piece] : mail.pieces) MT_TRY(picture.value().add(cube, piece.view()));
+    if (picture.value().whole() && !attempt->whole.exchange(true))
+      picture.value().finish(attempt->rendering.pixels);
     if (!mail.outcome) continue;
-    if (!picture.value().whole()) return fail(Code::damaged, "a node left out part of a 3-D view");
-    picture.value().finish(attempt->rendering.pixels);
+    if (!attempt->whole) return fail(Code::damaged, "a node left out part of a 3-D view");
     attempt->rendering.stats = (*mail.outcome)->stats;
     return attempt->rendering;
   }

@@ -151,19 +151,21 @@ std::optional<render::Bounds>& CubeCast::bounds_of(ExtentId extent) {
   return known_.summary.bounds[geometry::Grid{.counts = order_.cube.size}.id(cell_of(extent))];
 }
 
-// Peaks of the whole cube serve every later clip box too.
+// Peaks of the whole cube serve every later clip box, and give those of coarser levels.
 void CubeCast::prepare() {
   const Box& cube = order_.cube;
   if (scene_.needs_peaks()) {
     const render::Cells known = known_.summary.cells_of_peaks();
     if ((order_.cells - known).empty()) return;
-    const render::Cells cells = order_.whole ? render::Cells::all(cube) : order_.cells - known;
+    finder_.emplace(scene_, cube);
+    for (const auto& finer : known_.finer.peaks) finder_->add(*finer);
+    const render::Cells cells =
+        (order_.whole ? render::Cells::all(cube) : order_.cells - known) - known_.finer.cells_of_peaks();
     for (std::uint32_t index = 0; index < cube.voxels(); ++index) {
       const Dims cell = geometry::Grid{.counts = cube.size}.cell(index);
       if (cells.has(cell))
         wanted_.push_back(scene_.grid().id(cube.start) + scene_.grid().id(cell) - scene_.grid().first);
     }
-    finder_.emplace(scene_, cube);
   } else {
     known_.summary.bounds.resize(cube.voxels());
     for (const ExtentId extent : caster_.emplace(scene_, cube, order_.cells).extents()) {

@@ -31,24 +31,27 @@ render::Cells Summary::cells_of_peaks() const {
 
 Summaries::Key Summaries::Key::of(VersionId version, const render::Scene& scene, const Box& cube) {
   const geometry::Grid& grid = scene.grid();
-  return {version,
-          grid.id(cube.start),
-          scene.type(),
-          grid.dims,
-          grid.first,
-          cube.size,
-          scene.peak_halvings(),
-          scene.needs_peaks() && scene.request().scale < 0};
+  const bool darkest = scene.needs_peaks() && scene.request().scale < 0;
+  return {version,    grid.id(cube.start), scene.type(), grid.dims,
+          grid.first, cube.size,           darkest,      scene.peak_halvings()};
 }
 
 Summaries::Summaries(std::size_t max_bytes) : max_bytes_(max_bytes) { kept_bytes(); }
 
 Summaries::Found Summaries::find(const Key& key) {
   const std::scoped_lock lock(mutex_);
-  const auto entry = entries_.find(key);
-  if (entry == entries_.end()) return {.epoch = epoch_};
+  Found found{.epoch = epoch_};
+  const auto entry = entries_.lower_bound(key);
+  if (entry != entries_.begin()) {
+    auto [before, summary] = std::pair(std::prev(entry)->first, &std::prev(entry)->second.summary);
+    const bool finer =
+        std::ranges::equal(std::exchange(before.halvings, key.halvings), key.halvings, std::less_equal());
+    if (finer && before == key) found.finer.peaks = summary->peaks;
+  }
+  if (entry == entries_.end() || entry->first != key) return found;
   uses_.splice(uses_.end(), uses_, entry->second.use);
-  return {entry->second.summary, epoch_};
+  found.summary = entry->second.summary;
+  return found;
 }
 
 void Summaries::add(const Key& key, const Found& found) {

@@ -30,8 +30,8 @@ class Summaries {
     Dims dims{};
     ExtentId first = 0;
     Dims cells{};
-    geometry::Halvings halvings{};
     bool darkest = false;
+    geometry::Halvings halvings{};
 
     static Key of(VersionId version, const render::Scene& scene, const Box& cube);
     auto operator<=>(const Key&) const = default;
@@ -39,6 +39,7 @@ class Summaries {
   struct Found {
     Summary summary;
     std::uint64_t epoch = 0;
+    Summary finer{};  // With the peaks of the nearest finer level that has any.
   };
 
   explicit Summaries(std::size_t max_bytes);

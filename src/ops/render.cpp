@@ -104,6 +104,9 @@ std::vector<ExtentId> RenderJob::extents_of(ExtentId cube) {
 }
 
 Result<> RenderJob::merge(ExtentId extent, ByteView answer) {
+  // An error is how a job ends early, and has its other asks cancelled.
+  hidden_ = receiver_->has_enough();
+  if (hidden_) return fail(Code::superseded, "the rest is hidden");
   if (answer.empty()) return {};
   ByteReader in(answer);
   const auto fragment = in.get<Fragment>();
@@ -120,7 +123,7 @@ Result<> RenderJob::merge(ExtentId extent, ByteView answer) {
 }
 
 void RenderJob::finish(Result<> outcome) {
-  if (!outcome) return listener_->on_end(std::unexpected(outcome.error()));
+  if (!outcome && !hidden_) return listener_->on_end(std::unexpected(outcome.error()));
   listener_->on_end(Slice{.scan = {version(), &version()->record.info},
                           .stats = {.extents = stats.extents,
                                     .moved_extents = stats.moved_extents,

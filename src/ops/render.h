@@ -38,6 +38,8 @@ class RenderJob : public VersionJob {
     virtual Result<> admit(std::size_t bytes) = 0;
     // As render::Picture::add takes them.
     virtual void take(std::size_t cube, Bytes piece) = 0;
+    // Whether the pieces so far hide all the others. The job then succeeds without them.
+    [[nodiscard]] virtual bool has_enough() const { return false; }
   };
 
   // `scene` is what `parameters` decode to. Fails as `invalid` past kMaxCubes.
@@ -68,6 +70,7 @@ class RenderJob : public VersionJob {
   std::vector<ExtentId> names_;
   boost::unordered_flat_map<std::uint64_t, Bytes> unfinished_;  // By Fragment::piece.
   std::size_t bytes_ = 0;
+  bool hidden_ = false;  // All that it has yet to get.
 };
 
 }  // namespace microtome::ops

@@ -106,8 +106,22 @@ void PeakFinder::add(ExtentId extent, const std::byte* voxels) {
     MT_CHECK(place.start[axis] < cube_.size[axis]);
   }
   cells_ |= Cells(place);
-  const geometry::Halvings halvings = scene_.peak_halvings();
-  const Box owned = owned_voxels(scene_.grid(), {cell, {1, 1, 1}});
+  raise(owned_voxels(scene_.grid(), {cell, {1, 1, 1}}), scene_.peak_halvings(), voxels);
+}
+
+void PeakFinder::add(const Peaks& finer) {
+  geometry::Halvings halvings = scene_.peak_halvings();
+  for (std::size_t axis = 0; axis < 3; ++axis) {
+    MT_CHECK(finer.halvings[axis] <= halvings[axis]);
+    halvings[axis] -= finer.halvings[axis];
+  }
+  cells_ |= finer.cells;
+  for (const Peaks::Part& part : finer.parts)
+    raise(part.voxels, halvings, geometry::decode_extent(scene_.type(), part.blob.view())->data());
+}
+
+// `voxels` is an extent that starts with `owned`, in a level that is so many halvings finer.
+void PeakFinder::raise(const Box& owned, const geometry::Halvings& halvings, const std::byte* voxels) {
   const Box blocks = halved_box(owned, halvings);
   // The extent's own coordinates that lie in a block.
   const auto in_block = [&](std::size_t axis, std::int64_t block) {
@@ -141,7 +155,7 @@ Peaks PeakFinder::finish() const {
   for (std::size_t index = 0; index < keys_.size(); ++index)
     dense.patch(index * bytes, voxel_of(type, keys_[index] ^ flip_));
   dense.resize(keys_.size() * bytes);
-  Peaks peaks{.cells = cells_};
+  Peaks peaks{.cells = cells_, .halvings = scene_.peak_halvings()};
   Dims at{};
   for (at[2] = 0; at[2] < voxels_.size[2]; at[2] += kExtentSide) {
     for (at[1] = 0; at[1] < voxels_.size[1]; at[1] += kExtentSide) {

@@ -23,6 +23,7 @@ struct Peaks {
 
   Cells cells;
   std::vector<Part> parts;
+  geometry::Halvings halvings{};  // From level 0.
 };
 
 // A block that reaches into other cells gets the brightest of its voxels in these. The picture takes the
@@ -34,9 +35,14 @@ class PeakFinder {
 
   // One of the cube's extents, as decode_extent gives it. They may come in any order.
   void add(ExtentId extent, const std::byte* voxels);
+  // In place of their cells' extents, the cube's peaks of a finer level, which a finder made for the same
+  // sign.
+  void add(const Peaks& finer);
   [[nodiscard]] Peaks finish() const;
 
  private:
+  void raise(const Box& owned, const geometry::Halvings& halvings, const std::byte* voxels);
+
   const Scene& scene_;
   Box cube_;
   Box voxels_;

@@ -29,6 +29,7 @@ class RenderSite : public Port {
       EXPECT_TRUE(picture.add(cube, piece.view()));
       longest_piece = std::max(longest_piece, piece.size());
     }
+    [[nodiscard]] bool has_enough() const override { return picture.whole(); }
     std::optional<SliceRequest> on_begin(const SliceRequest& /*request*/) override { return {}; }
     void on_stuck() override {}
     void on_end(Result<Slice> slice) override { outcome = std::move(slice); }

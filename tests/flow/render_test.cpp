@@ -102,6 +102,15 @@ TEST_P(Render, IsExactColdAndThenReadsLess) {
   expect_all_exact();
 }
 
+TEST_P(Render, ACoarserMaximumComesFromAFinerOnesPeaks) {
+  render::View view = view_of(Kind::peaks);
+  view.level = 1;
+  expect_exact(*site.draw(render::resolve(kScan, view).value()));
+  const std::size_t before = site.taken();
+  expect_exact(*site.draw(request_of(Kind::peaks)));
+  EXPECT_LT(site.taken() - before, before / 4);
+}
+
 TEST_P(Render, IsExactWithANodeDead) {
   first.dead = true;
   expect_all_exact();
@@ -162,6 +171,18 @@ TEST_F(RenderWhole, APieceMayBeLongerThanAFrame) {
   const auto drawing = site.draw(render::resolve(kScan, view).value());
   expect_exact(*drawing);
   EXPECT_GT(drawing->longest_piece, 512 * kKiB);
+}
+
+TEST_F(RenderWhole, AViewEndsOnceTheCubesInFrontHideTheRest) {
+  for (const auto& node : site.nodes) node->step_time = 1ms;
+  render::View view{
+      .look = {.curve = {{0, 1}, {255, 1}}}, .from = {0, -1, 0}, .width = 100, .height = 100, .pixel = 1};
+  const auto drawing = site.draw(render::resolve(kScan, view).value());
+  expect_exact(*drawing);
+  const std::size_t taken = site.taken();
+  view.look.curve = {{0, 0.001}, {255, 0.001}};
+  site.draw(render::resolve(kScan, view).value());
+  EXPECT_LT(taken, (site.taken() - taken) * 3 / 4);
 }
 
 TEST_F(RenderWhole, ACancelledViewStopsTheNodesAndKeepsWhatTheyFound) {

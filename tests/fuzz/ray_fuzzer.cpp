@@ -63,7 +63,8 @@ class Node : public node::SessionHost, node::Extents {
   void prefetch(const node::Demand& /*demand*/, std::span<const ExtentId> /*extents*/) override {}
 
   const Bytes blob_ =
-      render::Stage(geometry::shape_of(kScan), Bytes(bytes_of(std::string(Box{.size = kScan.volume.dims}.voxels(), 'z'))))
+      render::Stage(geometry::shape_of(kScan),
+                    Bytes(bytes_of(std::string(Box{.size = kScan.volume.dims}.voxels(), 'z'))))
           .blob(0);
   std::vector<Task> tasks_;
   node::Renderer renderer_{16 * kMiB, 1};
@@ -100,16 +101,18 @@ struct Folder : ops::RenderJob::Receiver {
 };
 
 void fuzz_asides(const Bytes& parameters, ByteReader& input) {
-  static const auto version =
-      std::make_shared<const ops::OpenVersion>(catalog::ScanRecord{kScan, 1, catalog::founded_on({{0, 1}, {1, 2}})});
+  static const auto version = std::make_shared<const ops::OpenVersion>(
+      catalog::ScanRecord{kScan, 1, catalog::founded_on({{0, 1}, {1, 2}})});
   const auto scene = ops::RenderJob::leaf(parameters.view())->on_rays;
   const auto job =
-      ops::RenderJob::make(version, parameters.view(), scene, std::make_shared<Folder>(*scene), nullptr).value();
+      ops::RenderJob::make(version, parameters.view(), scene, std::make_shared<Folder>(*scene), nullptr)
+          .value();
   while (!job->plan()) continue;
   while (!input.done()) {
     const auto choice = input.get<std::uint8_t>();
     Bytes aside;
-    if (choice % 4 > 0) aside.put(ops::Fragment{choice / 4 % 2U, cube_from(choice / 8 % 4), choice / 32 % 2U});
+    if (choice % 4 > 0)
+      aside.put(ops::Fragment{choice / 4 % 2U, cube_from(choice / 8 % 4), choice / 32 % 2U});
     aside.append(input.take(std::min<std::size_t>(input.get<std::uint8_t>(), input.rest().size())));
     std::ignore = job->merge(choice < 250 ? wire::kAside : 0, aside.view());
   }
@@ -120,7 +123,8 @@ void fuzz_asides(const Bytes& parameters, ByteReader& input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace microtome;
-  static const std::array sound{sound_parameters(0), sound_parameters(1), sound_parameters(2), sound_parameters(3)};
+  static const std::array sound{sound_parameters(0), sound_parameters(1), sound_parameters(2),
+                                sound_parameters(3)};
   ByteReader input(std::as_bytes(std::span(data, size)));
   const std::uint32_t kind = input.get<std::uint8_t>();
   kind < 192 ? fuzz_asides(sound[kind % 4], input) : fuzz_ask(Bytes(sound[kind % 4].view()), input);

@@ -158,6 +158,33 @@ TEST_P(RenderProperty, SmallScansOfEveryTypeMatchTheReference) {
   EXPECT_GT(shown, 120);
 }
 
+TEST(Peaks, OfAFinerLevelGiveWhatTheExtentsWould) {
+  Dice dice(1);
+  for (std::uint32_t turn = 0; turn < 10; ++turn) {
+    const geometry::Shape shape{{70, 40, 37}, kGreyTypes[turn / 2], 4, {0, 0, 4}};
+    Stage stage(shape, dice.voxels(shape.type, shape.dims));
+    const auto scene_at = [&](std::uint32_t level) {
+      const RenderRequest request{.mode = RenderMode::nearest_maximum,
+                                  .level = level,
+                                  .clip = {.size = {1, 1, 1}},
+                                  .step = {0, 0, kOne},
+                                  .width = 1,
+                                  .height = 1,
+                                  .scale = turn % 2 == 0 ? 1.0F : -1.0F};
+      return Scene::make(shape, request).value();
+    };
+    const Scene fine = scene_at(1);
+    const Scene coarse = scene_at(3);
+    const Box cube{{1, 1, 0}, {1, 1, 1}};
+    std::array finders{PeakFinder(fine, cube), PeakFinder(coarse, cube), PeakFinder(coarse, cube)};
+    for (const std::size_t k : {0, 1})
+      finders[k].add(fine.grid().id(cube.start), stage.extent(fine.grid().id(cube.start)));
+    finders[2].add(finders[0].finish());
+    EXPECT_TRUE(std::ranges::equal(finders[1].finish().parts.at(0).blob.view(),
+                                   finders[2].finish().parts.at(0).blob.view()));
+  }
+}
+
 // A scan needs 48 cubes before any has more than one extent, so these are long and narrow.
 TEST_P(RenderProperty, CubesOfManyExtentsMatchTheReference) {
   int shown = 0;
