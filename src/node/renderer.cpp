@@ -1,5 +1,7 @@
 #include "node/renderer.h"
 
+#include <pthread.h>
+
 #include "base/priority.h"
 #include "base/runtime.h"
 #include "wire/loop.h"
@@ -19,9 +21,11 @@ Renderer::Renderer(std::size_t cache_bytes, std::size_t most_threads)
       next_piece_(Runtime::real().random()) {}
 
 const RayHost& Renderer::host_for(wire::Loop& loop, Extents& extents) {
+  // A thread inherits the name of the serving thread that starts it.
   const auto offload = [this, &loop](Task work, Task then) {
     pool_.submit([&loop, work = std::move(work), then = std::move(then)]() mutable {
-      [[maybe_unused]] thread_local const bool lowered = (lower_priority(Priority::repair), true);
+      [[maybe_unused]] thread_local const bool lowered =
+          (lower_priority(Priority::repair), ::pthread_setname_np(::pthread_self(), "mt-render") == 0);
       work();
       loop.post(std::move(then));
     });
