@@ -7,7 +7,7 @@ namespace {
 
 metrics::Number& kept_bytes() {
   static metrics::Number& bytes =
-      metrics::number("render_summary_bytes", "Memory in the bounds and peaks that 3-D views have found.");
+      metrics::number("render_kept_bytes", "Memory in the bounds and peaks that 3-D views have found.");
   return bytes;
 }
 

@@ -141,7 +141,7 @@ def test_views_past_the_limit_are_refused_and_abandoned_ones_are_cancelled(clust
             protocol.call(cluster, node, "cache.drop", {})
 
     assert ask(gateway, viewport=(8, 8), preset="maximum").status == 200
-    assert metric(cluster, "render_summary_bytes") > 0
+    assert metric(cluster, "render_kept_bytes") > 0
     throttle(1000)
     with contextlib.ExitStack() as stack:
         connections = [stack.enter_context(contextlib.closing(gateway.connect())) for _ in range(9)]
@@ -161,10 +161,10 @@ def test_a_purged_scan_leaves_no_summaries(start_cluster):
     cluster = start_cluster(nodes=2, disks=1)
     cluster("ingest", "phantom:1", "--name", "a", "--dims", "100,100,100")
     rendered(cluster, "a", preset="maximum", size=(16, 16))
-    assert metric(cluster, "render_summary_bytes") > 0
+    assert metric(cluster, "render_kept_bytes") > 0
     cluster("settings", "--grace-s", 1)
     cluster("rm", "a", "--purge")
-    wait_until(lambda: metric(cluster, "render_summary_bytes") == 0, timeout=60)
+    wait_until(lambda: metric(cluster, "render_kept_bytes") == 0, timeout=60)
 
 
 def test_it_outlives_a_node_follows_a_version_and_is_unavailable_without_its_holders(start_cluster):
