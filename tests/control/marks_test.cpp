@@ -64,6 +64,17 @@ TEST(Marks, MakeNoVersionAndNoRowInAListing) {
   });
 }
 
+TEST(Marks, OfManyReadersAtOnceLoseNoRaceOnOneNode) {
+  play_marked([](Stage& stage) {
+    stage.world.counts.clear();
+    std::vector<std::unique_ptr<Thread>> readers(20);
+    for (auto& reader : readers) reader = stage.admin.process.spawn([&] { EXPECT_TRUE(add(stage, "a", "one")); });
+    readers.clear();
+    EXPECT_LE(stage.world.counts["marker.put"], 20 * 4);
+    EXPECT_EQ(texts(stage, "a").count("one"), 20);
+  });
+}
+
 TEST(Marks, StayThroughAReplacementACorrectionAndAnUndelete) {
   play_marked([](Stage& stage) {
     ASSERT_TRUE(ingest_with(stage, "a", other_voxels()));

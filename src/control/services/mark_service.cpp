@@ -7,6 +7,7 @@
 
 #include "control/marks/changes.h"
 #include "control/marks/library.h"
+#include "control/marks/turns.h"
 #include "control/names/lineage.h"
 #include "control/names/version_records.h"
 #include "control/services/scan_service.h"
@@ -17,7 +18,7 @@ namespace {
 
 constexpr std::size_t kPageBytes = 2 * kMiB;
 constexpr std::size_t kMostIdsLogged = 8;
-constexpr Duration kChangeTime = 8s;  // Of losing races, before the caller is told to try again.
+constexpr Duration kChangeTime = 8s;  // Of waiting and of losing races, before the caller is told to try again.
 constexpr Duration kLongestPause = 100ms;
 
 // A cursor is of one lineage and one digest, since a change of either may change every mark.
@@ -163,14 +164,16 @@ class Service {
   // It answers only from what it reads back, and so only with what is replicated.
   Result<Json> write(const wire::Principal& who, std::string_view deed, const std::string& name,
                      std::uint64_t version, const Planner& planner) {
+    const Time deadline = context_.runtime.now() + kChangeTime;
+    const auto turn = turns_.take(context_.runtime, name, deadline);
+    if (!turn) return fail(Code::overloaded, "too many marks are being changed at once; try again");
     std::optional<catalog::ScanRecord> written_on;  // Once a write has been tried.
     bool swapped = false;
     const auto refuse = [&](Error error) {
       if (written_on && !swapped) std::ignore = audit(who, "lost a race for", name, written_on->info.version);
       return std::unexpected(std::move(error));
     };
-    Duration pause = 2ms;
-    for (const Time deadline = context_.runtime.now() + kChangeTime;;) {
+    for (Duration pause = 2ms;;) {
       if (swapped) {  // The name may be another scan's by now.
         const Book book = MT_TRY(library_.read(context_, written_on->lineage())).book;
         const Result<Plan> plan = planner(book, written_on->info);
@@ -215,6 +218,7 @@ class Service {
 
   const Context& context_;
   Library library_;
+  MarkTurns turns_;
 };
 
 }  // namespace
