@@ -16,9 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 import microtome
+import numpy as np
 
 PROGRAM = Path(__file__).parents[1] / "build/bin/microtome"
 COUNT = 10_000
@@ -66,31 +65,30 @@ def measure(apply: Callable[[list[Any]], list[Any]], read: Callable[[], list[Any
     assert {mark["id"]: mark for mark in read()} == {mark["id"]: mark for mark in made}
 
 
-def main() -> None:
+def run(way: str) -> None:
+    print(way)
     url = command("status")["gateway"].split("#")[0].rstrip("/")
     token = json.loads((Path(sys.argv[1]) / "client.json").read_text())["token"]
-    for way in "commands", "python", "http":
-        print(way)
-        name = f"marks-{secrets.token_hex(4)}"
-        command("ingest", "phantom:1", "--name", name, "--dims", "256,256,256", "--spacing", "1,1,1")
-        with microtome.connect(url, token=token) if way == "http" else microtome.connect(sys.argv[1]) as client:
-            marks = client.marks(name)
-            if way == "commands":
-                measure(
-                    lambda changes, name=name: command("marks", "apply", name, "-", given=changes)["marks"],
-                    lambda name=name: command("marks", "list", name)["marks"],
-                )
-            else:
-                report("open the scan, for comparison", lambda name=name: client.open(name), 200)
-                measure(marks.apply, marks.list)
-        if way == "http":
-            since = command("marks", "list", name)["cursor"]
-            poll = urllib.request.Request(
-                f"{url}/v1/scans/{name}/marks?since={since}", headers={"Authorization": f"Bearer {token}"}
+    name = f"marks-{secrets.token_hex(4)}"
+    command("ingest", "phantom:1", "--name", name, "--dims", "256,256,256", "--spacing", "1,1,1")
+    with microtome.connect(url, token=token) if way == "http" else microtome.connect(sys.argv[1]) as client:
+        if way == "commands":
+            measure(
+                lambda changes: command("marks", "apply", name, "-", given=changes)["marks"],
+                lambda: command("marks", "list", name)["marks"],
             )
-            report("ask what has changed", lambda poll=poll: urllib.request.urlopen(poll).read(), 200)
-        command("rm", name, "--purge")
+        else:
+            report("open the scan, for comparison", lambda: client.open(name), 200)
+            measure(client.marks(name).apply, client.marks(name).list)
+    if way == "http":
+        since = command("marks", "list", name)["cursor"]
+        poll = urllib.request.Request(
+            f"{url}/v1/scans/{name}/marks?since={since}", headers={"Authorization": f"Bearer {token}"}
+        )
+        report("ask what has changed", lambda: urllib.request.urlopen(poll).read(), 200)
+    command("rm", name, "--purge")
 
 
 if __name__ == "__main__":
-    main()
+    for interface in "commands", "python", "http":
+        run(interface)

@@ -256,7 +256,7 @@ class Client {
   Result<Pick> pick(const std::string& name, const RenderOptions& options, double column, double row);
 
   Result<MarkList> marks(const std::string& name, const MarkListOptions& options);
-  // Gives the marks' new states, once those are as safe as the scan. Up to 256 changes of 128 KiB in all are
+  // Gives the marks' new states, once those are as safe as the scan. Up to 256 changes to 64 KiB of marks are
   // made together or not at all, and more in several such steps. A change with an id can safely be repeated.
   Result<std::vector<Mark>> change_marks(const std::string& name, const std::vector<MarkChange>& changes,
                                          const MarkChangeOptions& options);

@@ -38,7 +38,7 @@ Vec3 plane_normal(const std::vector<Vec3>& corners);
 
 namespace microtome::catalog {
 
-// Of one call. Its changes are made together or not at all.
+// Of one call. A node makes, and answers with, only the first if their marks take over 64 KiB.
 inline constexpr std::size_t kMostMarkChanges = 256;
 inline constexpr std::size_t kMostMarkChangeBytes = 128 * kKiB;
 

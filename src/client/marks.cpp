@@ -82,14 +82,15 @@ Result<std::vector<Mark>> change_marks(const StatisticsHost& host, const Directo
   Sender sender(host, directories, name, options);
   std::vector<Mark> marks;
   for (std::span<const MarkChange> rest = changes; !rest.empty();) {
-    const std::size_t count = catalog::batch_length(rest);
-    auto made = sender.send(rest.first(count));
+    auto made = sender.send(rest.first(catalog::batch_length(rest)));
+    if (made && (made->empty() || made->size() > rest.size()))
+      return fail(Code::internal, "a node sent a malformed reply");
     if (!made && marks.empty()) return made;
     if (!made)
       return fail(made.error().code, "the first {} changes were made, and then: {}", marks.size(),
                   made.error().message);
     std::ranges::move(*made, std::back_inserter(marks));
-    rest = rest.subspan(count);
+    rest = rest.subspan(made->size());
   }
   return marks;
 }

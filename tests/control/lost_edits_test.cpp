@@ -1,6 +1,7 @@
 // Stories in which an edit is known to too few nodes, or meets another history of its name.
 #include <gtest/gtest-spi.h>
 
+#include "catalog/marks.h"
 #include "edits.h"
 
 namespace microtome::sim {
@@ -238,6 +239,29 @@ void after_forced_rebuild(const std::function<void(Stage&)>& change,
     make_four("active");
     stage.clock.sleep(100s);
     check(stage);
+  });
+}
+
+void mark_a(Stage& stage) {
+  const std::vector<MarkChange> changes{
+      {.id = fmt::format("{:016x}", stage.clock.below(1ULL << 60)), .points = std::vector<Vec3>{{1, 2, 3}}}};
+  EXPECT_TRUE(stage.directory().call(catalog::ChangeMarks("a", 0, changes, {})));
+}
+
+std::size_t marks_of_a(Stage& stage) {
+  return catalog::read_marks(stage.directory(), "a").value().marks.size();
+}
+
+TEST(LostEdits, MarksComeBackWithNodesThatWereGivenUp) {
+  after_forced_rebuild(mark_a, {}, [](Stage& stage) {
+    EXPECT_EQ(marks_of_a(stage), 1);
+    EXPECT_TRUE(stage.directory().open("a").value().has_marks);
+  });
+}
+
+TEST(LostEdits, MarksOfNodesThatWereGivenUpJoinThoseMadeMeanwhile) {
+  after_forced_rebuild(mark_a, mark_a, [](Stage& stage) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marks_of_a(stage), 2), "marks_of_a");
   });
 }
 

@@ -8,7 +8,8 @@
 namespace microtome::control {
 namespace {
 
-constexpr BookBounds kSmall{.ring = 8, .sheet_bytes = 1500, .most_marks = 25, .most_bytes = 6000};
+constexpr BookBounds kSmall{
+    .ring = 8, .sheet_bytes = 1500, .most_copied_bytes = 2000, .most_marks = 25, .most_bytes = 6000};
 
 // As the service stores it, through its text.
 Result<Mark> apply(Book& book, const MarkChange& change, const std::string& who = "ann") {

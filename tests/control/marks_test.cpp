@@ -1,6 +1,7 @@
 // Marks stay with their scan, outlast what it outlasts, and end with it.
 #include "catalog/marks.h"
 
+#include "control/kv/seal.h"
 #include "edits.h"
 #include "seeds.h"
 
@@ -68,10 +69,24 @@ TEST(Marks, OfManyReadersAtOnceLoseNoRaceOnOneNode) {
   play_marked([](Stage& stage) {
     stage.world.counts.clear();
     std::vector<std::unique_ptr<Thread>> readers(20);
-    for (auto& reader : readers) reader = stage.admin.process.spawn([&] { EXPECT_TRUE(add(stage, "a", "one")); });
+    for (auto& reader : readers)
+      reader = stage.admin.process.spawn([&] { EXPECT_TRUE(add(stage, "a", "one")); });
     readers.clear();
-    EXPECT_LE(stage.world.counts["marker.put"], 20 * 4);
+    EXPECT_LE(stage.world.counts["kv.commit"], 20 * 3);
     EXPECT_EQ(texts(stage, "a").count("one"), 20);
+  });
+}
+
+TEST(Marks, AreRefusedWhileNodesCanGoBack) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    std::string& text = stage.world.catalog.entries.at(control::key::kMeta).value;
+    control::Meta meta = Json::parse(text);
+    meta.settings.formats = {1, 1};
+    text = control::seal(control::key::kMeta, meta);
+    EXPECT_EQ(code_of(add(stage, "a", "early")), Code::invalid);
+    EXPECT_EQ(stage.ingest("a").inherited_lineage, 0);
+    EXPECT_EQ(stage.world.count_keys(control::key::kScans), 1);
   });
 }
 

@@ -98,6 +98,22 @@ def test_regions_and_rulers_agree_with_numpy(cluster):
     assert angle["degrees"] == pytest.approx(45)
 
 
+def test_short_changes_to_the_longest_marks(cluster):
+    phantom(cluster, "long")
+    turns = np.linspace(0, 6, 256)
+    region = {
+        "do": "add",
+        "kind": "region",
+        "points": np.c_[np.cos(turns), np.sin(turns), 0 * turns].tolist(),
+    }
+    made = apply(cluster, "long", [region | {"text": '"' * 2000}] * 100)["marks"]
+    gone = apply(cluster, "long", [{"do": "remove", "id": mark["id"], "revision": 1} for mark in made])[
+        "marks"
+    ]
+    assert [mark["id"] for mark in gone] == [mark["id"] for mark in made]
+    assert marks(cluster, "long") == []
+
+
 def test_readers_keep_their_own_marks_and_are_audited(cluster):
     phantom(cluster, "own")
     ann, bo = (person(cluster, name, "--grant", "mark:own") for name in ("ann", "bo"))

@@ -97,7 +97,7 @@ Sheet Book::open_sheet() const {
   for (const Mark& mark : sheets_.at(sheets_.size() + 1 - bounds_.ring)->marks) {
     if (!mark.removed && find(mark.id) == &mark) sheet.push(mark, live_bytes_of(&mark));
   }
-  sheet.full = sheet.bytes >= bounds_.sheet_bytes;
+  sheet.full = sheet.bytes >= bounds_.most_copied_bytes;
   return sheet;
 }
 

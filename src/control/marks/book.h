@@ -17,6 +17,8 @@ namespace microtome::control {
 struct BookBounds {
   std::uint64_t ring = 1024;
   std::size_t sheet_bytes = 32 * kKiB;  // It is full from then on.
+  // A new sheet takes a change unless its copies are this long. So a change seldom waits for a run of sheets.
+  std::size_t most_copied_bytes = 160 * kKiB;
   std::size_t most_marks = kMostMarks;
   std::size_t most_bytes = kMostMarkBytes;
 };

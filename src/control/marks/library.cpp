@@ -21,7 +21,7 @@ Result<std::optional<Sheet>> sheet_in(const ScanRow& row) {
 }  // namespace
 
 Result<std::vector<ScanRow>> read_sheet_rows(const Context& context, std::uint64_t lineage) {
-  constexpr std::uint32_t kSheetsAtOnce = 16;  // The largest still fit one message.
+  constexpr std::uint32_t kSheetsAtOnce = 12;  // The largest still fit one message.
   catalog::Range range = catalog::Range::under(key::scan(sheets_of(lineage)));
   range.limit = kSheetsAtOnce;
   std::vector<ScanRow> rows;

@@ -53,12 +53,14 @@ void note_marks(CommitRecord& commit, std::uint64_t lineage) {
                   [&](catalog::ScanRecord& record) { record.has_marks |= record.lineage() == lineage; });
 }
 
-void share_marks(CommitRecord& commit, const CommitRecord& other) {
+bool share_marks(CommitRecord& commit, const CommitRecord& other) {
+  const bool lacked = commit.record && !commit.record->has_marks;
   for (const CommitRecord* history : {&std::as_const(commit), &other}) {
     for (const catalog::ScanRecord* record : history->stored()) {
       if (record->has_marks) note_marks(commit, record->lineage());
     }
   }
+  return lacked && commit.record->has_marks;
 }
 
 }  // namespace microtome::control

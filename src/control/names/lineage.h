@@ -20,7 +20,8 @@ void part_from_lineage(catalog::ScanRecord& record);
 
 // Sets `has_marks` in every version of the lineage.
 void note_marks(CommitRecord& commit, std::uint64_t lineage);
-// The same for each lineage that has marks in either history of a name.
-void share_marks(CommitRecord& commit, const CommitRecord& other);
+// The same for each lineage that has marks in either history of a name. Returns whether the current version
+// gained it.
+bool share_marks(CommitRecord& commit, const CommitRecord& other);
 
 }  // namespace microtome::control

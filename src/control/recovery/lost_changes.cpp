@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "catalog/edits.h"
+#include "control/names/lineage.h"
 #include "control/names/names.h"
 #include "control/names/versions.h"
 
@@ -119,10 +120,11 @@ Result<> replay_lost_change(const Context& context, Change guards, const CommitR
   ScanRow row = MT_TRY(read_name(context, record.name));
   CommitRecord& commit = row.value.commit;
   stamp_change(context, row.value);
+  const bool marked = share_marks(commit, record);
   if (record.record && record.version > commit.version) {
-    if (!repeat_version(context, meta.value.settings, record, row.value, guards)) return {};
+    if (!repeat_version(context, meta.value.settings, record, row.value, guards) && !marked) return {};
   } else if (record.record) {
-    if (record.version < commit.version || !repeat_tags(record, commit)) return {};
+    if ((record.version < commit.version || !repeat_tags(record, commit)) && !marked) return {};
   } else {
     if (commit.record && record.has_departed(commit.record->id()) && !has_arrived(commit.record->id()))
       return {};

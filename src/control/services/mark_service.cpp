@@ -17,8 +17,11 @@ namespace microtome::control {
 namespace {
 
 constexpr std::size_t kPageBytes = 2 * kMiB;
+// A short change can rewrite a long mark, and a sheet must fit one transaction.
+constexpr std::size_t kMostStateBytes = 64 * kKiB;
 constexpr std::size_t kMostIdsLogged = 8;
-constexpr Duration kChangeTime = 8s;  // Of waiting and of losing races, before the caller is told to try again.
+constexpr Duration kChangeTime =
+    8s;  // Of waiting and of losing races, before the caller is told to try again.
 constexpr Duration kLongestPause = 100ms;
 
 // A cursor is of one lineage and one digest, since a change of either may change every mark.
@@ -89,14 +92,14 @@ class Service {
           const Occasion occasion{scan, who.name, who.has_role(wire::Role::ingest, name),
                                   context_.view.clock().unix_ms(context_.runtime)};
           Plan plan;
-          for (const MarkChange& change : changes) {
+          for (std::size_t bytes = 0; const MarkChange& change : changes) {
+            if (bytes >= kMostStateBytes) break;
             const auto measured = in.statistics.find(change.id);
             const MarkStatistics* statistics = measured == in.statistics.end() ? nullptr : &measured->second;
-            if (const Mark* made = made_by(book, change, who.name)) {
-              plan.stored.push_back(*made);
-            } else {
-              plan.wanted.push_back(MT_TRY(changed(book, change, statistics, occasion)));
-            }
+            const Mark* made = made_by(book, change, who.name);
+            const Mark state = made != nullptr ? *made : MT_TRY(changed(book, change, statistics, occasion));
+            bytes += dump(state).size();
+            (made != nullptr ? plan.stored : plan.wanted).push_back(state);
           }
           return plan;
         });
