@@ -35,13 +35,15 @@ Each series was ingested into a cluster, and read back through Python.
 | 15 reference objects that must get no SUV | None gets one |
 | 16 real series, against QIBA's plain formula in pydicom | 10 agree in their maximum to five digits. One differs by 0.5%, since its two injection times differ by 51 s and we take the one with a date. 4 lack a weight, a dose or a calibration. One lacks slices, and is not ingested |
 
+On nodes of 0.7.2, a PET that 0.7.2 had imported said that it lacks the facts, was still skipped by a new import, and got its SUV from `ingest --replace`.
+
 Unexplained: in series 2, from Philips, the scanner's private factor is 1.3% above ours. It fits the first Acquisition Time, where the Series Time and the Frame Reference Times both say two minutes earlier.
 
 **Not built.** A factor for each slice would serve the 5 uncorrected objects, but would have to reach every reader of voxels, and none of the real series needs it.
 
 ## DICOMweb
 
-Viewers compute an SUV from dates and times that we do not keep. Inventing times that give the right answer would put false facts in a file. So the images' rescaling leads to SUV, and their Units say `GML`.
+Viewers compute an SUV from dates and times that we do not keep. Inventing times that give the right answer would put false facts in a file. So the images' rescaling leads to SUV, and their Units say `GML`. OHIF then read 0.2, 1 and 4 from two of the reference objects, one of integers and one of floats.
 
 ## The viewer
 
