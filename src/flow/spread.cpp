@@ -51,14 +51,20 @@ bool Spread::is_steerable(const Job& job) const {
   return job.nodes().size() > std::min(members_.size() / 2, kManyHolders);
 }
 
+// A small job could have many teams, but a caching node borrows only if it sees several viewers.
 std::size_t Spread::teams_for(const Job& job) const {
-  return count_teams(members_.size(), job.stats.extents);
+  const std::size_t teams = count_teams(members_.size(), job.stats.extents);
+  if (job.audience <= 1) return teams;
+  const auto filled = static_cast<std::size_t>(told_popularity(job) / kLeastCrowd);
+  return std::clamp(std::bit_floor(filled), count_teams(members_.size()), teams);
 }
 
 // It depends on nothing that a client has measured, so a whole class agrees.
 bool Spread::is_declared_hot(const Job& job) const {
-  return told_popularity(job) >= std::max(kLeastCrowd, kToldPaybacks * break_even(job)) &&
-         job.stats.extents * teams_for(job) * job.loan_cost <= kMostLoansEach * members_.size();
+  const std::size_t teams = teams_for(job);
+  const double least = std::max(kLeastCrowd * static_cast<double>(teams), kToldPaybacks * break_even(job));
+  return told_popularity(job) >= least &&
+         job.stats.extents * teams * job.loan_cost <= kMostLoansEach * members_.size();
 }
 
 std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents, Duration waited,
@@ -77,8 +83,9 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   const bool halved = is_shared(job, now) && shared_.contains(job.order.nonce) &&
                       shared_.at(job.order.nonce).credit > kMaxCredit - 1;
   const double seen = halved ? 0.7 : 1;
+  const double least = kLeastCrowd * static_cast<double>(job.audience > 1 ? teams : 1);
   return static_cast<std::uint32_t>(
-      std::max({std::min(bearable, cheap), kLeastCrowd, seen * paybacks * break_even(job)}));
+      std::max({std::min(bearable, cheap), least, seen * paybacks * break_even(job)}));
 }
 
 std::uint32_t Spread::borrow_from(const Job& job, bool seen) {

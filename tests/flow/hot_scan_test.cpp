@@ -278,6 +278,24 @@ TEST(HotScan, ADeclaredCrowdSurvivesTheLossOfAnyKindOfNode) {
   }
 }
 
+// A caching node that had one viewer would decline him, and each slice would go there in vain.
+TEST(HotScan, ADeclaredClassIsNeverDealtToMoreTeamsThanItCanFill) {
+  for (const auto& [nodes, step, dealt] : {std::tuple{240U, 0.2, false}, {48U, 0.01, true}}) {
+    SiteOptions options = declared(small_site(9, 1500ms));
+    options.nodes = nodes;
+    options.viewers = 12;
+    options.ct_step = step;
+    SimSite site(options);
+    site.run_until(kGathers + 300ms);
+    const SimSite::Totals before = site.totals;
+    site.run_until(3s);
+    expect_no_errors(site);
+    EXPECT_EQ(site.totals.dealt > before.dealt, dealt);
+    EXPECT_EQ(site.totals.borrowed > 0, dealt);
+    EXPECT_LT(site.totals.declined - before.declined, ((site.totals.dealt - before.dealt) / 20) + 1);
+  }
+}
+
 TEST(HotScan, AViewerThatClaimsACrowdGetsItsSlicesAndCausesNoLoan) {
   SiteOptions options = declared(small_site(8, 1s));
   options.crowd = 1;

@@ -221,6 +221,7 @@ struct SimSite::Node : node::Extents {
         NodeId& relay = lenders.of.emplace(extent, demand.lenders->of.at(extent)).first->second.relay;
         if (relay == id) relay = kAnyNode;
       } else {
+        site.totals.declined += found != nullptr ? 1 : 0;
         end_load(current->clock, *current, cached, extent, std::nullopt);
       }
     }

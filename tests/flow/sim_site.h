@@ -79,6 +79,7 @@ class SimSite {
     std::size_t pings = 0;
     std::size_t borrowed = 0;
     std::size_t dealt = 0;       // Extents asked of caching nodes.
+    std::size_t declined = 0;    // Of those, for want of a crowd.
     std::size_t handshakes = 0;  // Between nodes.
   };
 
