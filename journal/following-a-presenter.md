@@ -50,5 +50,8 @@ whose load was 50 to 70. Runs took turns, and the cells give the range of three.
 
 Of the shared delay, 16 to 29 ms at the median passes before a follower has the view. The gateways' remaining time is probably that of writing 300 copies to sockets; it was not profiled.
 
+Ten tilts by a presenter in Chromium took 20 cuts for one follower, and 25 for two whose windows differed by about 20 pixels. With one of two gateways frozen behind
+the manual's nginx, the follower's next exact picture took 1.7, 2.7 and 3.0 s.
+
 Not built: cutting the presenter's plane before any follower asks. It would hide one cut of a few milliseconds behind the follower's round trip, but
 the gateway would have to know each follower's pane, which is the viewer's geometry a second time.

@@ -145,3 +145,15 @@ def test_followers_share_a_cut_once_each_is_in_the_audit_log(cluster, gateway):
         return set(re.findall(rf'viewed "a"; token "{made["id"]}".*192\.0\.2\.(\d+)', logs))
 
     wait_until(lambda: len(viewers()) == len(streams))
+
+
+def test_a_presenter_has_fifty_and_they_end_with_the_right_of_the_group(cluster, gateway):
+    cluster("group", "set", "staff", "--prefix", "a")
+    token = cluster.json("token", "create", "member", "--group", "staff")["token"]
+    made = wait_until(lambda: begin(gateway, token).get("token"))
+    assert gateway.slice("a", made, **PLANE).status == 200
+    assert gateway.slice("ab", made, **PLANE).status == 403
+    answers = [begin(gateway, token) for _ in range(50)]
+    assert ["token" in answer for answer in answers] == [True] * 49 + [False]
+    cluster("group", "set", "staff", "--prefix", "ab")
+    wait_until(lambda: gateway.get("/v1/token", made).status == 401)

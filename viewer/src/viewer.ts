@@ -289,9 +289,9 @@ export class Viewer {
       const marks: Marks = (this.marks = new Marks(open, token, this.history, {
         changed: () => this.changed(),
         // The reader must hear of a failure even after leaving the scan, unless they have signed out.
-        notify: (text) =>
+        notify: (text, ifLeft = text) =>
           this.token === token &&
-          this.notify("marks", marks === this.marks ? text : `${nameText(space.scan.name)}: ${text}`),
+          this.notify("marks", marks === this.marks ? text : `${nameText(space.scan.name)}: ${ifLeft}`),
       }));
     }
     this.marks?.tick();

@@ -28,7 +28,7 @@ const coordinatesOf = ({ oriented, unit }: Space): StoredMark["coordinates"] =>
 
 export interface MarksEvents {
   changed(): void;
-  notify(text: string): void;
+  notify(text: string, ifLeft?: string): void; // `ifLeft` takes its place once the reader has left the scan.
 }
 
 /** Each open version has its own, so no late answer can reach another scan. */
@@ -161,10 +161,11 @@ export class Marks {
     const { view } = this.open;
     const { id, kind, points, text, time = view.time, channel = view.channel } = mark;
     const placed = { id, kind, points, text, time, channel };
-    view.unsaved = view.unsaved.filter((each) => each.id !== id);
     // One that has been saved and then undone is a removed mark.
     const fresh = this.book?.find(id) ? { ...placed, id: newMark(kind, points).id } : placed;
     this.chosenId = fresh.id;
+    if (this.isUnsaved(mark)) this.events.notify("");
+    view.unsaved = view.unsaved.filter((each) => each.id !== id);
     this.store(fresh, { do: "add", ...fresh }, fresh.id);
   }
 
@@ -199,7 +200,11 @@ export class Marks {
     this.make(change)
       .catch((error: unknown) => {
         view.unsaved = [...view.unsaved, { ...moved(mark, mark.points), id: spare }];
-        this.events.notify(`Your ${mark.kind} is kept unsaved. ${sentence(error as Error)}.`);
+        const why = `${sentence(error as Error)}.`;
+        this.events.notify(
+          `Your ${mark.kind} is kept unsaved. ${why}`,
+          `Your last ${mark.kind} may be lost. ${why}`,
+        );
       })
       .finally(() => {
         this.saving.delete(mark.id);

@@ -66,7 +66,8 @@ export class MarkPanel {
       this.found = { from: all, search, marks: matching ?? [] };
     }
     const [count, measuring] = [all?.length ?? 0, isKind(tool)];
-    const open = this.opened ?? ((count > 0 || measuring) && matchMedia("(min-width: 901px)").matches);
+    const wanted = measuring || (count > 0 && !marks?.open.view.volume); // The 3-D tools need its room.
+    const open = this.opened ?? (wanted && matchMedia("(min-width: 901px)").matches);
     this.section.hidden = !marks;
     this.section.classList.toggle("open", open);
     find("toggle-marks", HTMLElement).ariaExpanded = String(open);
