@@ -81,6 +81,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Draining a backlog](backlogs.md)
 - [Staying useful past capacity](admission.md)
 - [Moving work past capacity](moving-work-past-capacity.md)
+- [Taking turns](taking-turns.md)
 - [Telling a slow link from a dead node](telling-slow-from-dead.md)
 - [Signs of life on a link with a long queue](signs-of-life.md)
 - [A rush of new clients](a-rush-of-clients.md)

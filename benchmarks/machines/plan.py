@@ -9,6 +9,7 @@ class Scenario:
     load: float = 1  # The viewers, as a multiple of the peak.
     variants: str = ""  # As for `bench generate`.
     unshared: bool = False  # The viewers are dealt evenly over the slabs.
+    coarsens: bool = False  # Past capacity, the viewers take coarse pictures by turns.
     rack_dies_at: int | None = None  # The rack comes back after the run.
     restarts_at: tuple[int, ...] = ()  # When each of the first racks is stopped and started again.
 
@@ -16,13 +17,14 @@ class Scenario:
 SCENARIOS = {
     "warm": Scenario(12),  # To throw away, after a load.
     "calm": Scenario(30),
+    "peak": Scenario(30, coarsens=True),
     "unshared": Scenario(30, unshared=True),
     "crowds": Scenario(41, variants="slow-disk,hot-scan,crowd"),
     "crowd": Scenario(30, variants="crowd"),
     "class": Scenario(30, variants="class"),
     "classes": Scenario(30, variants="classes"),
-    "more": Scenario(25, load=1.5),
-    "double": Scenario(25, load=2),
+    "more": Scenario(25, load=1.5, coarsens=True),
+    "double": Scenario(25, load=2, coarsens=True),
     "rack": Scenario(30, rack_dies_at=15),  # It is back before a repair begins, so the run can be repeated.
     "rolling": Scenario(50, restarts_at=(12, 20, 28, 36)),
     "repair": Scenario(120, rack_dies_at=15),

@@ -131,14 +131,16 @@ def condense(history: list[Json], scenario: Path) -> Json:
         row |= {"second": int(due_ms // 1000), "wait_ms": row["end_ms"] - due_ms}
         wait = round(10 * row["wait_ms"]) if row["status"] == "ok" else row["status"]
         waits.setdefault(row["second"], []).append(wait)
-    failed = [row for row in history if row.get("status", "ok") not in ("ok", "superseded")]
+    failed = [row for row in history if row.get("status", "ok") not in ("ok", "superseded", "coarse")]
+    coarse = [row for row in slices if row["status"] == "coarse"]
     warmup_s = int(json.loads((scenario / "scenario.json").read_text())["warmup_ms"] // 1000)
     scored = [row for row in delivered if row["second"] >= warmup_s]
     return {
         "warmup_s": warmup_s,
         "waits": waits,
-        "unchecked": sum("reference_crc32" not in row for row in delivered),
-        "wrong": sum(row.get("reference_crc32", row["crc32"]) != row["crc32"] for row in delivered),
+        "unchecked": sum("reference_crc32" not in row for row in delivered + coarse),
+        "wrong": sum(row.get("reference_crc32", row["crc32"]) != row["crc32"] for row in delivered + coarse),
+        "timely_coarse": Counter(row["second"] for row in coarse if row["wait_ms"] <= 200),
         "errors": Counter(f"{row['op']}: {row['status']}" for row in failed),
         "messages": [row.get("message", "")[:200] for row in failed[:2]],
         "sums": {

@@ -81,7 +81,7 @@ class Result:
             for second in seconds or self.seconds
             for index, record in self.played.items()
             for wait in record["waits"].get(str(second), [])
-            if index not in left_out or (isinstance(wait, str) and wait != "superseded")
+            if index not in left_out or (isinstance(wait, str) and wait not in ("superseded", "coarse"))
         )
 
     def total(self, *path: str) -> float:
@@ -235,6 +235,16 @@ def print_run(result: Result, machines: set[int]) -> None:
     print(
         "  late % by second, without starved:",
         *(f"{share:.2g}" if share < 10 else f"{share:.0f}" for share in by_second),
+    )
+    asked = result.waits(set())
+    coarse = [
+        sum(each.get("timely_coarse", {}).get(str(second), 0) for each in result.played.values())
+        for second in range(result.length_s)
+    ]
+    print(
+        f"  a second, on all clients: {len(asked) / len(seconds):.0f} asked, {sum(wait <= LATE_MS for wait in asked) / len(seconds):.0f} exact and on time,",
+        f"{sum(coarse[seconds.start : seconds.stop]) / len(seconds):.0f} coarse and on time; coarse by second:",
+        *coarse,
     )
     print("  a slice:", ", ".join(f"{value:.1f} {key}" for key, value in result.costs().items()))
     for role in "storage", "viewers":

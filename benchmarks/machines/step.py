@@ -122,7 +122,9 @@ def prepare(machine: Machine, arguments: argparse.Namespace) -> None:
     """Makes the traces of the named scenarios, or of all, on the client machines."""
 
     def make(name: str) -> None:
-        generate(machine, arguments.build, name, SCENARIOS[name])
+        made = generate(machine, arguments.build, name, SCENARIOS[name])
+        if SCENARIOS[name].coarsens:  # Earlier builds have no option for it, and skip the field.
+            (machine.home / name / "scenario.json").write_text(json.dumps(made | {"coarsens": True}))
         if SCENARIOS[name].unshared:
             deal_viewers(machine.home / name, scans)
 

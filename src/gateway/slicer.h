@@ -23,8 +23,9 @@ struct SliceOrder {
   // Encoding the slice will take this many further images, and so many bytes more.
   std::size_t copies = 0;
   std::size_t extra_bytes = 0;
-  std::uint32_t audience = 1;          // As in SliceOptions.
-  std::optional<ops::BoxOrder> box{};  // In place of `request`, with about so many voxels.
+  std::uint32_t audience = 1;           // As in SliceOptions.
+  WhenBusy when_busy = WhenBusy::wait;  // Likewise.
+  std::optional<ops::BoxOrder> box{};   // In place of `request`, with about so many voxels.
   std::size_t box_voxels = 0;
   std::shared_ptr<Budget::Lease> lease{};  // If set, it already holds the memory.
 };

@@ -1,6 +1,7 @@
 // What a client's session on a node needs of its connection and thread.
 #pragma once
 
+#include "flow/strain.h"
 #include "wire/frames.h"
 
 namespace microtome::node {
@@ -25,6 +26,8 @@ class SessionHost {
   // See flow::MeanLag, for the whole node.
   virtual void on_lag(std::uint8_t /*percent*/) {}
   [[nodiscard]] virtual std::uint8_t mean_lag_percent() const { return 0; }
+  // See flow::MeanStrain, likewise.
+  [[nodiscard]] virtual flow::Poll poll() const { return {}; }
   // Null if it casts no rays.
   [[nodiscard]] virtual const RayHost* ray_host() const { return nullptr; }
   // See TileService::NameCheck.

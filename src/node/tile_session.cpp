@@ -198,6 +198,7 @@ void TileSession::answer(Task& task, Fill fill) {
   task.unanswered -= answered;
   const Time end = host_.now();
   urgent_ = urgent_ || task.unanswered == 0;
+  const flow::Poll poll = host_.poll();
   out_.patch(head,
              wire::Answers{.ask = task.ask,
                            .last = task.unanswered == 0,
@@ -208,7 +209,9 @@ void TileSession::answer(Task& task, Fill fill) {
                            .queued_us = micros(task.queued + start -
                                                std::max(task.asked_at, turn_due_since_.value_or(start))),
                            .popularity = task.popularity,
-                           .mean_lag_percent = host_.mean_lag_percent()});
+                           .mean_lag_percent = host_.mean_lag_percent(),
+                           .disks_busy_percent = poll.disks_busy_percent,
+                           .strain = poll.strain});
 }
 
 void TileSession::arrive(const Arrival& arrival) {

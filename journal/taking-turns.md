@@ -1,0 +1,40 @@
+# Taking turns
+
+## The problem
+
+[The pacer](admission.md) shares out full processors and links by giving everyone fewer slices. That fails on disks: a moving viewer needs the same extents however few slices it takes.
+At twice what the simulated disks serve, a fifth of their capacity was on time, and some viewers got nothing.
+
+## The design
+
+[The protocol](../docs/protocol.md#past-capacity) has the rules, and `src/flow/strain.cpp` the figures.
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| Who sets the cut-off? | Viewers vote, and nodes keep the mean | The controller, not built: it would need every node's load four times a second, and sees no shared link. Each node for itself, not built: a slice needs 70 nodes, so the worst would rule |
+| What is the signal? | How long a late slice queued at the 95th percentile of its nodes | The upper quartile: past capacity the queue gathers at a few nodes, so the strain stayed under 150 at three times the load |
+| How does a vote travel? | A notice, at a steady pace | With the asks: see below |
+| How coarse? | A quarter a side, which is about 7% of the work | Half, not tried: at three times the load those pictures alone would take over half of the cluster |
+| Who coarsens? | The client library, or the page itself | The gateway for the page: its channels and overlays are separate requests, and a turn could end between them |
+
+A viewer that does not opt in neither votes nor loses a turn. So it is served before those that do, and enough of them can still overload the disks.
+
+## What each step gained
+
+The simulated site of `tests/flow/queue_site.h` has disks and caches for 75 viewers, or 1,125 slices a second. Fifty grew to 150, on seed 1. Figures are exact and timely slices a second, from 2 s into a surge of 10 to 14 s.
+
+| | Exact | The worst viewer's requests that got a picture on time |
+|---|---|---|
+| Votes go with asks, by the upper quartile | 200 | 11% |
+| By the 95th percentile | 428 | 34% |
+| [Less work moves](moving-work-past-capacity.md), and the site's coarse pictures lie on other nodes | 593 to 705, by the gains | 30 to 72% |
+| Votes are notices | 572 to 674 | 31 to 77% |
+| The strain falls only as fast as the disks have room, and a round is 40 s for 30 | 766 | 79% |
+| **And a node drops the reads of a cancelled ask** | 938 | 81% |
+| That, but a rise ignores those since the slice began | 839 | 80% |
+
+**Votes with asks failed only on real nodes.** There the median slice reads nothing and takes 4 ms, while a stuck viewer sends no asks. So the content outvoted the suffering, and a surge of three times the load got no coarse picture at all.
+Weighing a slice by its length brought them after 5 s, since a viewer still spoke only when its slice ended.
+
+**One pace of falling cannot suit both a surge and its end.** A viewer who is let back reads a whole slice. With a fall quick enough to end in 2 s, the real strain swung by 800 every 3 s, and half of capacity was exact.
+With a slow one it crept up to 90%, and would have needed half a minute to end. Waits give no warning, but the disks' busy time does.
