@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <openssl/crypto.h>
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
 
@@ -24,7 +25,9 @@ VersionId version_id(std::string_view name, std::uint64_t nonce) {
   input.put(nonce);
   input.append(bytes_of(name));
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data());
+  static const EVP_MD* const sha256 =
+      EVP_MD_fetch(nullptr, "SHA256", nullptr);  // It takes longer than a hash.
+  MT_CHECK(EVP_Digest(input.data(), input.size(), digest.data(), nullptr, sha256, nullptr) == 1);
   return ByteReader(std::as_bytes(std::span(digest))).get<VersionId>();
 }
 

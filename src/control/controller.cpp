@@ -115,8 +115,11 @@ Result<PageEnd> Controller::page_end(const Search& search) {
 }
 
 Result<Json> Controller::report(const LiveNodes& live) {
-  const std::size_t subjects = audit_.with([](const Mirror& mirror) { return mirror.scans.size(); });
-  if (!loaded_ && subjects >= kLargeCatalog) return Json{{"loading", subjects}};
+  const auto [subjects, sound] =
+      audit_.with([](const Mirror& mirror) { return std::pair(mirror.scans.size(), mirror.sound()); });
+  // The comparison has its own timeouts, so the time serves as its progress.
+  if (!compared_ && subjects >= kLargeCatalog && (!loaded_ || sound))
+    return Json{{"loading", subjects + (loaded_ ? context_.uptime() / 1s : 0)}};
   MT_TRY(confirm_term());
   const std::uint64_t epoch = context_.kv.epoch();
   MT_TRY(compare_commits(live));
@@ -300,13 +303,16 @@ Duration Controller::inspect() {
     if (context_.view.get()->tolerates(rebuilt->silent)) note_proof(epoch);
   }
   LiveNodes live;
-  audit_.with([&](const Mirror& mirror) {
+  const bool large = audit_.with([&](const Mirror& mirror) {
     was_sound_ = was_sound_ || mirror.sound();
     for (const auto& [id, node] : mirror.nodes) {
       if (node.up) live[id] = node.vitals;
     }
+    return mirror.scans.size() >= kLargeCatalog;
   });
+  if (large) prove();           // If the catalog has run on, searches need not wait for the comparison.
   (void)compare_commits(live);  // Nodes that were not compared are tried on the next tick.
+  compared_ = true;
   prove();
   (void)record_runs(live);
   (void)record_stamps();

@@ -23,7 +23,7 @@ class Controller {
   Controller& operator=(const Controller&) = delete;
 
   // The catalog's state, a Tally and the progress of repair, given which nodes have just answered. While a
-  // large catalog is being read, it has only `loading`, the count so far.
+  // large catalog is being read and first compared, it has only `loading`, which changes as that goes on.
   Result<Json> report(const LiveNodes& live);
   // Confirms that the catalog has forgotten nothing, and gives the names' ranks. It fails unless
   // that was proved in this term, and the catalog has run without a break since.
@@ -65,6 +65,7 @@ class Controller {
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> heard_nodes_ = false;
   std::atomic<bool> loaded_ = false;
+  std::atomic<bool> compared_ = false;  // The first comparison with the commit records has ended.
   std::atomic<bool> isolated_ = false;
   std::atomic<bool> was_sound_ = false;
   std::atomic<catalog::Revision> pulse_ = 0;

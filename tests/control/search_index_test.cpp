@@ -79,6 +79,33 @@ TEST(SearchIndex, FindsWhatReadingEveryEntryFindsAndASnapshotStaysAsItWas) {
   EXPECT_GT(found, 10'000);
 }
 
+TEST(SearchIndex, ThatIsMergedFromPagesInAnyOrderFindsAndChangesAsOneDoes) {
+  std::mt19937_64 random(9);
+  Entries entries;
+  for (int count = 0; count < 2000; ++count) {
+    const ScanEntry entry = any_entry(random);
+    entries[entry.commit.name] = entry;
+  }
+  std::vector<SearchIndex> pages(1);
+  std::erase_if(entries, [&](const auto& one) { return one.first < "Knee-2"; });  // These come only later.
+  for (const auto& [name, entry] : entries) {
+    if (random() % 200 == 0) pages.emplace_back();
+    pages.back().put(entry);
+  }
+  std::ranges::shuffle(pages, random);
+  SearchIndex index;
+  for (SearchIndex& page : pages) index.merge(std::move(page));
+  for (int question = 0; question < 200; ++question) {
+    const Search search = any_search(random);
+    const Selection selection = Selection::of(search).value();
+    ASSERT_EQ(index.snapshot().find(search, selection), wanted(entries, search, selection)) << dump(search);
+    for (int change = 0; change < 5; ++change) {
+      const ScanEntry entry = any_entry(random);
+      index.put(entries[entry.commit.name] = entry);
+    }
+  }
+}
+
 TEST(SearchIndex, OffersEveryNameWithADeletedVersionWhateverItsPresentAttributes) {
   SearchIndex index;
   index.put({{.name = "gone", .deleted = {Deleted{}}}, true});

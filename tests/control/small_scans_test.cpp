@@ -1,6 +1,7 @@
 // What keeps the fixed cost of a scan, a search and a node's start low.
 #include "control/kv/batcher.h"
 #include "control/kv/read_ahead.h"
+#include "control/repair/holdings.h"
 #include "control/repair/mirror.h"
 #include "replicas.h"
 
@@ -142,6 +143,22 @@ TEST(SmallScans, AreRepairedWithSharedReadsOfTheirWitnesses) {
     EXPECT_EQ(stage.status().at("under_replicated"), 0);
     EXPECT_GT(calls["version.fill"], kScans);
     EXPECT_LT(calls["marker.ranks"], 7 * kScans) << "by itself, each move asks the seven nodes twice";
+  });
+}
+
+TEST(SmallScans, AnAuditLooksAtNoDiskForOtherNodesScansAndStillFindsASpare) {
+  play(3, [](Stage& stage) {
+    stage.start_all();
+    control::AuditRequest request;
+    for (VersionId id = 1; id <= 100; ++id)
+      request.versions.push_back({id, {.dims = {8, 8, 8}}, control::AuditRequest::kNoShare});
+    stage.world.machines[0].disks.extents[42] = {0};
+    stage.world.machines[0].ailments.listing_time = 100ms;
+    const Client node(stage.world, {"node", wire::Role::node});
+    const control::AuditReply reply =
+        node.rpc->call({0, "0"}, "holdings.audit", {request}, 1s).value().fields;
+    EXPECT_EQ(reply.spares.at(41), 1);
+    EXPECT_EQ(std::ranges::count(reply.spares, 0), 99);
   });
 }
 

@@ -201,14 +201,25 @@ class SearchIndex::Block {
 };
 
 void SearchIndex::put(const ScanEntry& entry) {
-  if (slots_.empty()) slots_[""] = {std::make_shared<Block>()};
-  Slot& slot = std::prev(slots_.upper_bound(entry.commit.name))->second;
+  const std::string& name = entry.commit.name;
+  if (slots_.empty()) slots_[name] = {std::make_shared<Block>()};
+  if (name < slots_.begin()->first) {
+    auto first = slots_.extract(slots_.begin());
+    first.key() = name;
+    slots_.insert(std::move(first));
+  }
+  Slot& slot = std::prev(slots_.upper_bound(name))->second;
   if (slot.shared) slot = {std::make_shared<Block>(*slot.block)};
   slot.block->put(entry);
   if (slot.block->size() < kMaxRows) return;
   const auto upper = std::make_shared<Block>(slot.block->part(kMaxRows / 2, kMaxRows));
   slots_[std::string(upper->name(0))] = {upper};
   *slot.block = slot.block->part(0, kMaxRows / 2);
+}
+
+void SearchIndex::merge(SearchIndex other) {
+  slots_.merge(other.slots_);
+  MT_CHECK(other.slots_.empty());
 }
 
 SearchIndex::Snapshot SearchIndex::snapshot() {

@@ -28,6 +28,9 @@ class SearchIndex {
   };
 
   void put(const ScanEntry& entry);
+  // Takes over an index that was made apart, as on another thread. No name of either may lie between two of
+  // the other's that are in one block.
+  void merge(SearchIndex other);
   Snapshot snapshot();
 
  private:
@@ -36,7 +39,7 @@ class SearchIndex {
     bool shared = false;  // With a snapshot, so that it must be copied before a change.
   };
 
-  std::map<std::string, Slot> slots_;  // By the lowest name that each may hold.
+  std::map<std::string, Slot> slots_;  // By the lowest name that each holds.
 };
 
 }  // namespace microtome::control

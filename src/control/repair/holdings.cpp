@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <unordered_set>
 
 #include "control/members/fitness.h"
 
@@ -35,6 +36,19 @@ std::vector<ExtentId> read_back(store::Store& store, VersionId version,
   finished->get_future().wait();
   std::ranges::sort(sound);
   return sound;
+}
+
+// Versions of which the node has no share and no file. In a large cluster that is nearly all of them, and one
+// list of its versions then costs less than a look at the disks for each.
+std::unordered_set<VersionId> find_foreign(store::Store& store, const AuditRequest& request) {
+  constexpr std::size_t kWorthAList = 32;
+  std::unordered_set<VersionId> ids;
+  for (const auto& version : request.versions) {
+    if (version.layout == AuditRequest::kNoShare) ids.insert(version.id);
+  }
+  if (ids.size() < kWorthAList) return {};
+  for (const VersionId id : store.versions()) ids.erase(id);
+  return ids;
 }
 
 }  // namespace
@@ -132,6 +146,7 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
   AuditReply reply{store_.loss_stamp()};
   std::vector<std::uint64_t> hashes(request.layouts.size());
   std::ranges::transform(request.layouts, hashes.begin(), &catalog::Layout::hash);
+  const std::unordered_set<VersionId> foreign = find_foreign(store_, request);
   for (const auto& version : request.versions) {
     const bool shares = version.layout != AuditRequest::kNoShare;
     if (shares && version.layout >= hashes.size())
@@ -139,6 +154,7 @@ Result<AuditReply> Holdings::audit(const AuditRequest& request) {
     const std::uint64_t layout_hash = shares ? hashes[version.layout] : 0;
     std::uint32_t& missing = reply.missing.emplace_back();
     std::uint32_t& spares = reply.spares.emplace_back();
+    if (!shares && foreign.contains(version.id)) continue;
     std::unique_lock lock(mutex_);
     if (std::exchange(stamp_, reply.loss_stamp) != reply.loss_stamp) complete_.clear();
     if (const auto known = complete_.find(version.id);

@@ -188,7 +188,12 @@ Result<> Mirror::apply(const catalog::Entry& entry, Time now) {
   return {};
 }
 
-void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placement* placement) {
+void Mirror::apply_scan(const ScanEntry& entry, Time now) {
+  search_index.put(entry);
+  apply_unindexed(entry, now, nullptr);
+}
+
+void Mirror::apply_unindexed(const ScanEntry& entry, Time now, const catalog::Placement* placement) {
   const CommitRecord& commit = entry.commit;
   ScanState& scan = scans[commit.name];
   totals.count(scan, -1);
@@ -196,7 +201,6 @@ void Mirror::apply_scan(const ScanEntry& entry, Time now, const catalog::Placeme
   for (const VersionId id : std::exchange(scan.ended, commit.ended)) unlist(ended_by, id, commit.name);
   for (const VersionId id : scan.ended) ended_by.emplace(id, commit.name);
   ranks_by_hash[name_hash(commit.name)] = commit.rank();
-  search_index.put(entry);
   scan.replicas.assign(entry.replicas.begin(), entry.replicas.end());
   if (scan.rebalance != entry.wants_rebalance()) {
     scan.stall.reset();

@@ -154,8 +154,9 @@ struct Totals {
 struct Mirror {
   // Takes in one key of the catalog. An empty value is a deletion.
   Result<> apply(const catalog::Entry& entry, Time now);
-  // `placement` is that of the current version, if the caller has it at hand.
-  void apply_scan(const ScanEntry& entry, Time now, const catalog::Placement* placement = nullptr);
+  void apply_scan(const ScanEntry& entry, Time now);
+  // The same, but for the search index. `placement` is that of the current version, if the caller has it.
+  void apply_unindexed(const ScanEntry& entry, Time now, const catalog::Placement* placement);
   // Queues the version for an audit on all of its nodes, and has their records brought up to date.
   void reaudit(const std::string& subject);
   // A blank state if the subject has gone, as a deleted version does.

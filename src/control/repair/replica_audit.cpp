@@ -24,7 +24,10 @@ bool note_count(std::map<NodeId, std::uint32_t>& counts, NodeId node, std::uint3
 }  // namespace
 
 Result<> ReplicaAudit::load(catalog::Revision revision) {
-  with([&](Mirror&) { followed_ = revision; });
+  with([&](Mirror& mirror) {
+    followed_ = revision;
+    mirror.search_index = {};  // An earlier attempt may have left a part.
+  });
   const auto apply = [&](const catalog::Entry& entry) -> Result<bool> {
     const std::scoped_lock lock(mutex_);
     if (const auto applied = mirror_.apply(entry, context_.runtime.now()); !applied)
@@ -34,21 +37,24 @@ Result<> ReplicaAudit::load(catalog::Revision revision) {
   MT_TRY(scan_range(context_.kv, {key::kMeta}, Freshness::linearizable, apply));
   for (const char* prefix : {key::kMembers, key::kDecisions, key::kPending})
     MT_TRY(scan_range(context_.kv, catalog::Range::under(prefix), Freshness::linearizable, apply));
-  MT_TRY(scan_in_parallel(context_.runtime, context_.kv, catalog::Range::under(key::kScans),
-                          [&](std::span<const catalog::Entry> page) {
-                            for (std::size_t first = 0; first < page.size(); first += kParsedAtOnce)
-                              take_in_scans(
-                                  page.subspan(first, std::min(kParsedAtOnce, page.size() - first)));
-                          }));
+  // The work under the lock is what limits many threads, so each page gets an index of its own.
+  const auto take_in_page = [&](std::span<const catalog::Entry> page) {
+    SearchIndex index;
+    for (std::size_t first = 0; first < page.size(); first += kParsedAtOnce)
+      take_in_scans(page.subspan(first, std::min(kParsedAtOnce, page.size() - first)), index);
+    with([&](Mirror& mirror) { mirror.search_index.merge(std::move(index)); });
+  };
+  MT_TRY(scan_in_parallel(context_.runtime, context_.kv, catalog::Range::under(key::kScans), take_in_page));
   return scan_range(context_.kv, catalog::Range::under(key::kGarbage), Freshness::linearizable, apply);
 }
 
-void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries) {
+void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries, SearchIndex& index) {
   std::vector<Result<Row<ScanEntry>>> rows(entries.size());
   std::vector<std::shared_ptr<const catalog::Placement>> placements(entries.size());
   for (std::size_t k = 0; k < entries.size(); ++k) {
     rows[k] = parse_row<ScanEntry>(entries[k]);
     if (!rows[k]) continue;
+    if (entries[k].key == key::scan(rows[k]->value.commit.name)) index.put(rows[k]->value);
     if (const auto& record = rows[k]->value.commit.record) placements[k] = record->placement();
   }
   const Time now = context_.runtime.now();
@@ -58,7 +64,7 @@ void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries) {
       spdlog::error("{}", rows[k].error().message);
       continue;
     }
-    mirror_.apply_scan(rows[k]->value, now, placements[k].get());
+    mirror_.apply_unindexed(rows[k]->value, now, placements[k].get());
     // An earlier release's entry is replicated again, which compares it with its commit records and adds its
     // checksum.
     if (!is_sealed(entries[k].value)) mirror_.scan(rows[k]->value.commit.name).commit_lost = true;

@@ -92,7 +92,8 @@ class ReplicaAudit {
     AuditRequest request;
   };
 
-  void take_in_scans(std::span<const catalog::Entry> entries);
+  // Neighbouring entries. They are indexed in `index`, and not in the mirror's own.
+  void take_in_scans(std::span<const catalog::Entry> entries, SearchIndex& index);
   // Absent once the node has been audited up to `goal`.
   std::optional<Batch> next_batch(NodeId node, std::uint64_t goal);
   void record(NodeId node, const Batch& batch, const AuditReply& reply);
