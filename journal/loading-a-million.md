@@ -28,3 +28,26 @@ The 40 s after the load were not profiled. Every planted scan is damaged and lac
 
 From a full restart to an open took 20.4 to 25.2 s in six runs, against an aim of 30. Opens and searches were timed while the controller worked on a million damaged scans on the same three cores, at a load of 127.
 They missed their aims: the medians were 17 ms for an open, 122 for a page of 100, 210 to 440 for a search with up to 100 results, and 450 to 980 for 1,000. Two runs with the reverted reader were worse, at up to 30 ms for an open and 1,700 for 1,000.
+
+## With gRPC, and indexes that are built apart
+
+etcd has since been [read by gRPC](speaking-grpc.md), and the figures above are from before that. We profiled a start with 100,000 planted scans whose files and commit records were really on three nodes, on four busy cores.
+An entry's load took about 66 µs of the controller's CPU: 28 to parse and decode it, and **20 under the mirror's lock**, of which half was the search index. So no number of cores could load a million in under about 20 s.
+
+Each page now gets an index of its own, which is spliced in. There are eight threads, and SHA-256 is looked up once. These were timed only together, by `benchmarks/control/starts.py` on a quiet machine of 32 cores, by turns with 3a3b994d.
+
+| | Before | Now |
+|---|---|---|
+| The load of a million planted entries, s | 23.9, 26.0, 26.2 | 14.5, 14.2, 11.4 |
+| From `up` until a node with 100,000 tiny versions and their commit records serves, s. Its disks are in memory | 2.3, 2.3, 2.4 | 2.2, 2.1, 2.0 |
+
+**The aim of an answer within 10 s is missed**, and the load is only its first part. The same profile showed what follows it, and these changes were not timed at a million.
+
+| After the load | Now |
+|---|---|
+| A search waited for the comparison with every commit record | It does not, if etcd has run without a break |
+| `status` made that comparison a second time. Past 15 s, the node that was asked would then load the catalog itself | It waits for the controller's comparison |
+| The first audit took about 35 s. For each version, a node looked at all of its disks, even if it had nothing of it | It lists its versions once for a batch, and passes over the others. Those that it has cost as before |
+| The controller names every version to every node, which is 240 million for a large cluster | Unchanged. It needs a list of versions for each node |
+
+We designed a standby again, which would catch up by etcd's revisions, and did not build it. It would spare only the load, and `status` needs the comparison and the audit too.

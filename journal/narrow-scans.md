@@ -67,3 +67,13 @@ Release 0.7.2 and the finished change then took three turns with 150 series, at 
 | 512 × 512 × 100 | 41.0, 41.5 | 1.97, 1.79 |
 
 Warm slices are no slower. **On idle hard disks, the first slice of a scan of up to 21 MB takes 3 to 12 ms longer.** Letting the two holders share the first copies might halve that, and was not tried.
+
+## On 32 cores
+
+`benchmarks/small_scans.py --series 500` ran three times, alone on a machine of 32 cores, with the limit on disks in force. A series makes **12 files**, which meets that aim. **The other two are missed**: 51 to 55 series a second, at 218 to 229 ms of CPU.
+By turns, 3a3b994d gave 55 to 61 a second at 200 to 240 ms. Nothing on this path was meant to differ between them, and we do not know why the later build is about 7% slower. On four cores the same work takes 126 to 140 ms.
+
+The import's own CPU doubles on the larger machine, from 40 ms to 80. Its 32 jobs share two arenas of the allocator, which is a suspect that we have not tested.
+
+A trace on four cores counted 20 requests to etcd for a series, and about 120 calls, with the cluster's own at rest. Of the requests, about 6 are for the holders' checks that the ingest is still pending, and 2 read the members. The calls include 25 for ranks, 21 pings and 14 greetings.
+We had a voter read only the one pending key. That broke `SlowCatalog.TheNodesOfManyIngestsShareTheirReads`, so it was dropped untimed.

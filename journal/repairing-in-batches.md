@@ -38,6 +38,17 @@ All processes shared four cores of a machine at a load of 45 to 70. Each row is 
 Four cores cannot do more than about 155 a second at that cost. What is left is flat: about 15 small files for each scan, each handed between threads six times, and JSON.
 That work is on the holders, and so spreads over a real cluster's machines.
 
+## On 32 cores
+
+The same benchmark took three turns with 3a3b994d, alone on a machine of 32 cores. The new build also ran up to 128 moves at once. Disks were in memory, so **no sync took any time**.
+
+| | Scans a second | Until every commit record is replicated too, s | Calls | CPU ms: etcd; the controller's node; the others |
+|---|---|---|---|---|
+| Before | 64, 66, 67 | 18.9 to 19.3 | 66 to 67 | 40; 38; 27 |
+| Now | 379, 419, 447 | 3.6 to 3.7 | 18 | 5.1; 6.4; 21 |
+
+The old build was no faster there than on four cores, and its etcd and controller used more CPU. We did not profile it there. The repair now takes about 3 s, so the planner's tick and the polling of `status` blur the rate by about a tenth.
+
 ## A story that passed by chance
 
 `KnownIssues.ARemovalOfRelease03HoldsThoughItsNameHadAnAbandonedIngest` stopped showing its bug. It did so in only 11 of 20 seeds, since its late witness raced with a change of stamp. It now waits for that change, and shows the bug in all 20.
