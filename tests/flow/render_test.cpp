@@ -185,6 +185,15 @@ TEST_F(RenderWhole, AViewEndsOnceTheCubesInFrontHideTheRest) {
   EXPECT_LT(taken, (site.taken() - taken) * 3 / 4);
 }
 
+// The other holder would first have to read the whole cube, and so slow its own.
+TEST_F(RenderWhole, CubesStayWithANodeThatMerelyTakesLonger) {
+  expect_exact(*site.draw(request_of(Kind::peaks)));
+  site.nodes[2]->step_time = 10ms;
+  const std::size_t before = site.taken();
+  for (int frame = 0; frame < 10; ++frame) expect_exact(*site.draw(request_of(Kind::peaks)));
+  EXPECT_EQ(site.taken(), before);
+}
+
 TEST_F(RenderWhole, ACancelledViewStopsTheNodesAndKeepsWhatTheyFound) {
   for (const auto& node : site.nodes) node->step_time = 2ms;
   const auto drawing = site.start(request_of(Kind::peaks));
