@@ -1,51 +1,79 @@
 # Joining the 3-D view to the data path
 
-This is a design, written before it is built. [The kernels](rays-on-the-grid.md) exist, and [slices go by the cube](cubes.md). `tests/render/stage.h` does both ends in one thread.
+[The kernels](rays-on-the-grid.md) made exact pieces in one thread, and [slices went by the cube](cubes-on-the-wire.md). A view had to get a slice's credits, retries and verdicts with no second scheduler, though it differs in four ways:
 
-## The request
+- A piece can be megabytes, which is over any frame.
+- It has no tiles. A cube that no one node can give comes as several pieces, each for many extents.
+- A cube is up to 1,728 extents and tens of milliseconds, and finding its peaks reads 80 MB.
+- Folding and resampling take the client 10 to 30 ms.
 
-`render::resolve` makes a `RenderRequest` on the client. It is about 650 bytes of plain numbers, and has no code for the wire yet: write its fields one by one, since it has padding. An order's parameters are that and the shape.
-Both ends call `Scene::make`, which takes untrusted values. Cubes are named as a slice's are, with `scene.division()` and `scene.grid()`. **Never divide them into parts**: the bytes depend on the cubes.
+## What a token is
 
-## The client
+| Option | Verdict |
+|---|---|
+| A token is a cube and some cells, as first designed | Not built. Asks would need a field for cells, and a cube could be broken up only once. If each of two holders lacks one extent, only tokens for extents find both |
+| A tile for each extent, as a slab has | Not built. One extent's layer can itself be over a frame, and a maximum could not use a cube's peaks |
+| Answer one extent with the piece, and the others with nothing | Wrong. A hedge may already have settled that one, so the piece would be dropped and the others marked done |
+| **Tokens stay as they are, and pieces travel apart from them** | `src/flow` gained one kind of answer, the *aside*, which is merged whatever has been settled |
 
-1. `Picture::cubes` is the split, in depth order. Ask each of a holder that has all of it.
-2. `Picture::add` merges. It takes duplicates and overlaps, and `owed` gives the cells to ask of another node.
-3. The job ends at `whole`, which can come while asks for hidden cubes are out. Cancel those. `awaited` is the cube to hedge, since all behind it wait.
-4. `finish` takes 4 to 13 ms at 1024², in one call. The folds take 3 to 19 ms in all, and one `add` may release many. Both are too long for an engine that also serves slices.
+So the node gathers an ask's extents by their cubes, sends the pieces as asides, and then ends each name with an empty answer. The same mechanism cuts a long piece into fragments, and an empty aside is the sign of life while peaks are found.
+Stripes, layouts without cubes, damaged copies and nodes of 0.7.2 needed no code of their own. Handovers needed none either, since background work goes straight to the new layout.
 
-Ask for all cubes at once. `was_hidden` lets the next frame hold some back until `awaited` reaches them. That is worth it when zoomed into an opaque scan, and not for a whole head.
+Two rules that suit slices were wrong for views, and each is now a flag of the job:
 
-**A rendering has no tiles.** Where a slice falls back to extents, a rendering must name the cube and some of its cells. That covers striped second copies, layouts without cubes, and handovers. Today's ask has no cells, so it needs them.
-An extent's layer is up to about 0.1 MB at two phases, and a divided cube takes 6 to 10 times the bytes. Nodes of 0.7.2 cannot render at all.
+- A slow link breaks a cube up, to keep the window's steps small. A view's extents take 6 to 10 times the cube's bytes, so it stays whole.
+- An ask that is slower than the others is hedged, and its node is given less. But a view's asks are uneven by nature, and the other holder must first read the whole cube. In one run of three on a disturbed host,
+  a warm maximum read 1,845 extents a frame and took 123 ms in place of 50, with a p99 of 717. The simulator shows the same moves with one slow node, and none with the flag. The price is that a slow node slows the frame.
 
-## The node
+## Where the rays are cast
 
-`CubeWork` pins a cube's extents, and cuts what has come after 3 ms. A rendering must do neither:
+The plan was short turns on the serving thread, as for slices. But clearing a layer, coding it and coding peaks are single steps of up to tens of milliseconds, and one connection has one thread, so a view would get one core of each node.
+So the serving thread only pins batches of up to 32 extents, and threads of a lower priority cast them. The kernel stops those when a serving thread wakes. They never take the cache's lock, so a starved one holds up no slice.
+We did not build the turns, so we have no figure for them.
 
-- A cube is up to 1,728 extents, or 80 MB, and 20 to 80 ms of CPU. `Caster` takes one extent at a time in its own order, so unpin each at once, and end a turn between two. An extent takes 10 to 50 µs, and about 0.5 ms at 4 pixels a voxel with half steps.
-- A part of a cube comes by the extent. So wait for reads, and decline only what the node lacks. The cells must be chosen before the first cast.
-- Read ahead along `Caster::extents`, less those that `Scene::is_clear` rules out. `next` passes over hidden ones without reading them.
-- Lease `Caster::bytes_for`. By our count it is 2 to 20 MB in ordinary views, and at most 128 MiB.
-- **A piece is often over `kMaxBlobBytes`.** The mean was 0.06 to 0.14 MB with 46 to 64 cubes, and a deep zoom into one cube is the whole frame. Send it in several answers, and join them before `add`.
+An extent that finds no room in the cache is read past it. Otherwise the pins of later extents could keep out the one that must be cast first.
 
-One cube is one thread's work, and level 2 of a 60 GB scan has only 27. Rays are independent, so bands of rows could share a cube among threads with no change to the definition. We estimate that the targets do not need it:
-777³ is 110 to 390 ms of CPU, so the busiest of 24 nodes, with a tenth of that, and the client would take 35 to 65 ms.
+In the client, the engine only joins fragments. `Client::render` blocks anyway, so its caller's thread folds. The gateway lends a thread of a pool of 16.
 
 ## What a node keeps
 
-Neither is stored, audited or repaired, and both go with the version.
+`Bounds` and `Peaks` are kept by the cube, in memory. The key has the shape that the ask states, so a reader who lies about that spoils only their own picture.
+Peaks are found for all of a cube's cells, so that dragging the clip box reads nothing. A maximum is idempotent, so any peaks that cover an ask's cells answer it.
 
-| | Key | Size for 60 GB | Made |
-|---|---|---|---|
-| `Bounds` | Version and extent | 12 MB in all. It must outlast the extent in the cache, so that air is read once | By `bounds_of`, when a rendering first decodes the extent. `Packer` nearly has them already |
-| `Peaks` | Version, frame, cube, cells, level, and the sign of `scale` | Under 1 GB in all at level 2, and 7.5 GB at level 1, before coding | By `PeakFinder`, from bulk reads that leave the cache alone. It holds 4 bytes for each voxel of the cube's level |
+A moving view is a level coarser than one at rest, which at first meant reading the scan twice. Coarser peaks now come from finer ones.
 
-A first maximum of a huge scan takes seconds, which the 2 s rule for silent nodes must allow. `Scene::make` limits rays and samples, but not the extents behind peaks, so admission must count `Picture::cubes`.
-If restarts make that wait common, peaks are blobs and can join the disposable copies on disk.
+## Measured
 
-## The viewer
+`benchmarks/render/cluster.py` ran three times on an otherwise idle guest of 32 AMD EPYC vCPUs without AVX-512, with TLS and one core for each node. The eye turns 6° or 12° a frame, and each frame must have the bytes that it had in the first lap.
+These runs came before the flag for uneven asks. Cells are the range of the runs' medians, in ms.
 
-- While it moves, halve the picture and use whole steps. The reply should say so, and name the level.
-- A click needs no depth in the pieces. A slice of one row along the pixel's ray gives its values, and the curve gives the point where it turns opaque, or its brightest.
-- `src/render` has not been built as WebAssembly. The gateway can fold, and send a picture.
+| Scan, pixels | Level | Bone | Skin | Translucent | Maximum | MB |
+|---|---|---|---|---|---|---|
+| 0.5 GB CT on 4 nodes, 512², half steps, whole | 2 | 6 to 9 | 6 to 9 | 14 to 20 | 7 to 10 | 0.2 to 0.4 |
+| The head fills the picture | 1 | 25 to 32 | 31 to 40 | 82 to 100 | 22 to 29 | 0.5 to 1.7 |
+| Zoomed in | 0 | 42 to 58 | 48 to 61 | 158 to 179 | 21 to 27 | 0.9 to 3.7 |
+| 58 GB phantom on 24 nodes, 1024², whole steps | 2 | 49 to 56 | 28 to 34 | 143 to 167 | 49, 51 and 123 | 5.7 to 8.0 |
+
+The CT is a head enlarged to 640³ with new noise. The phantom's disks were computed. It has no air, so every extent is taken, and its pieces are larger than a head's. Its first maximum took 2.9 to 3.1 s.
+On [sixty machines](runs/crowds-on-sixty-machines.md) of four cores, one run with a real 60 GB phantom gave 66, 48, 77 and 51 ms.
+
+The target of 15 frames a second on four nodes is missed by translucent views that fill the picture, at 10 to 12, and by zoomed ones, at 6. A moving view is coarse, which is the first row.
+
+In a profile of warm maxima, 43% of the nodes' time went into decoding the peaks' blobs, and 23% into casting. Keeping them unpacked would take about twice the memory, and the target is met.
+
+A view ends as soon as the cubes in front hide the rest. Zoomed into the phantom, by turns three times, that spared 23 to 26% of skin's extents and 4 to 9% of bone's. The times were within the noise of a busy machine.
+All cubes are asked for at once, so the nodes run well ahead of the fold. Holding back those that the last frame hid is not built.
+
+## Beside viewers
+
+Sixteen viewers of `tenth` shared those 24 nodes with clients that asked for 1024² views as fast as they came, by turns three times. The clients and viewers shared the other eight cores.
+
+| Beside | The viewers' p99, ms | Its median |
+|---|---|---|
+| Nothing | 17.3, 16.8, 18.4 | |
+| One translucent view | 22.1, 19.1, 20.1 | +16% |
+| Four views of bone | 19.6, 20.7, 22.3 | +20% |
+| One maximum, which first reads the scan | 23.4, 21.2, 112 with 2 slices dropped or failed | +35% |
+
+The target is 20%. The median wait rose by 1 to 2 ms in all but the last run, in which it doubled. The host kept the guest waiting for 51 vCPU-seconds at some time in these runs, and we do not know whether that was it.
+We did not find what the first maximum costs the viewers. It keeps the modelled disks of 100 MB/s busy, and a computed disk also makes its bytes on a thread of ordinary priority.
