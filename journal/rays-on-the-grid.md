@@ -3,7 +3,7 @@
 A 3-D view must be exact however nodes divide the work, and take a fifth of VTK's CPU and a quarter of OSPRay's. A prototype cast a ray for each pixel, and loaded eight voxels for each sample.
 It took about 3 ns a sample on a Zen 5, which was a sixth to a twentieth of the peers. But its frames were five peak slices of CPU, beside viewers who must not wait.
 
-[The definition](../docs/render-definition.md) is what we built instead. [Joining it to the data path](joining-the-3d-view.md) is still to do, so every figure here is from one process.
+[The definition](../docs/render-definition.md) is what we built instead. Every figure here is from one process, and [the data path](joining-the-3d-view.md) has those of clusters.
 
 ## The idea
 
