@@ -55,7 +55,7 @@ These runs came before the flag for uneven asks. Cells are the range of the runs
 | 58 GB phantom on 24 nodes, 1024², whole steps | 2 | 49 to 56 | 28 to 34 | 143 to 167 | 49, 51 and 123 | 5.7 to 8.0 |
 
 The CT is a head enlarged to 640³ with new noise. The phantom's disks were computed. It has no air, so every extent is taken, and its pieces are larger than a head's. Its first maximum took 2.9 to 3.1 s.
-On [sixty machines](runs/crowds-on-sixty-machines.md) of four cores, one run with a real 60 GB phantom gave 66, 48, 77 and 51 ms.
+On sixty separate machines of four cores, one run with a real 60 GB phantom gave 66, 48, 77 and 51 ms.
 
 The target of 15 frames a second on four nodes is missed by translucent views that fill the picture, at 10 to 12, and by zoomed ones, at 6. A moving view is coarse, which is the first row.
 

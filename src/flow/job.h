@@ -104,6 +104,9 @@ class Job {
   bool takes_asides = false;     // See wire::kAside.
   bool costly_in_parts =
       false;  // A cube's extents take far more bytes than it does, so it stays whole on any link.
+  // Its asks take very different times by their nature, so those times tell nothing of their nodes. Only an
+  // ask that stalls, or whose node is silent, is hedged.
+  bool uneven = false;
   bool traced = false;
   bool behind = false;  // Meanwhile it gets no credit.
 

@@ -38,7 +38,7 @@ Result<std::unique_ptr<flow::Job>> RenderJob::make(const Version& version, ByteV
                 kMaxCubes, kMaxExtents);
   }
   job->order.needs = wire::kCubesSince;
-  job->order.background = job->takes_asides = job->costly_in_parts = true;
+  job->order.background = job->takes_asides = job->costly_in_parts = job->uneven = true;
   job->for_cubes = {kName, job->order.parameters};
   job->answer_cost = job->scene_->shaded() ? kShadedExtentBytes : kKiB;
   return job;
