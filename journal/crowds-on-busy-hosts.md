@@ -1,5 +1,7 @@
 # A crowd on busy hosts
 
+The deal described here has been replaced by [a fixed one](a-fixed-deal.md).
+
 ## The problem
 
 [Borrowing](hot-scans.md), as 0.5.0 had it, failed twice on separate machines.

@@ -1,7 +1,7 @@
 # Stand-ins, and crowds on whole cubes
 
 [The design](the-next-data-path.md#one-rule) gave each cube an ordered list of places, and was to replace deals and loans. We built it in two forms. **Both lost, so deals and loans stay, and the product has no stand-ins.**
-What it gained is a deal that suits [whole cubes](whole-cubes.md).
+What it gained is a deal that suits [whole cubes](whole-cubes.md). [A fixed deal](a-fixed-deal.md) has since replaced that.
 
 *Late* is dropped or over 200 ms. Simulated figures are single runs of `crowd_sim`, which asks by extents and not by cubes. The *quiet* site is [that of the crowds' journal](crowds-on-busy-hosts.md#what-the-simulator-lacked), with 240 nodes.
 Several classes at once, and latecomers, were not run.

@@ -307,6 +307,25 @@ TEST(HotScan, AViewerThatClaimsACrowdGetsItsSlicesAndCausesNoLoan) {
   EXPECT_EQ(site.totals.borrowed, 0);
 }
 
+// It has had 0.75 s to settle.
+double settled_p99_ms_of_a_class(bool says_so) {
+  SiteOptions options = declared(
+      {.viewers = 100, .node_bytes_per_s = 80e6, .coarseness = 4, .crowd_from = 250ms, .length = 1500ms});
+  options.declared = says_so;
+  SimSite site(options);
+  site.run_until(3s);
+  return site.wait_ms(0.99, true, 1s, 1500ms);
+}
+
+TEST(HotScan, ADeclaredClassThatItsHoldersCannotBearIsSpread) {
+  EXPECT_LT(settled_p99_ms_of_a_class(true), 200);
+}
+
+TEST(KnownIssues, AnUndeclaredClassThatItsHoldersCannotBearIsSpread) {
+  const double p99_ms = settled_p99_ms_of_a_class(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 200), "p99_ms");
+}
+
 TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {
   SiteOptions options = site_of_people(22);
   options.width = 640;
