@@ -53,3 +53,29 @@ A repeat is recognised by its content: the log has the next revision, by the sam
 
 The marks are a file inside the scan's copy, so the rules for keeping and pruning copies cover them. A listing names the scans that have marks, so the others cost no call.
 A backup keeps a mark that the cluster merely lacks, and a restore never undoes a later change. The folder's format rises to 2 with the first mark, which keeps out release 0.7.2.
+
+## What the first version got wrong
+
+| Fault | How it showed | Now |
+|---|---|---|
+| A holder that was down at a scan's first mark kept a record without `has_marks`, since the epoch does not rise | 2 of 200 random schedules | The controller sends the record again to holders whose own is older than the flag |
+| After a forced rebuild the marks came back with their nodes, and the flag did not. A backup would have skipped them, and a purge left them | A story written for the known issue below | The flag is replayed as lost tags are |
+| A call was bounded by the size of its changes. Removing 100 of the longest marks is 6 KB of changes and a 4 MB transaction | By reading, and then etcd refused it | A call takes changes until their marks pass 64 KiB, and the client sends the rest |
+| A new sheet whose copies filled it took no change. With 20,000 untouched marks, one edit had to copy them all first | After about 1,000 sheets on a real cluster, an edit failed after 10 s | Such a sheet takes one call's changes too. The slowest of 1,100 calls took 1.6 s |
+| Callers on one node raced for the last sheet | Of 16 at once, the slowest took 3.3 to 9.6 s | They take turns. The slowest took 1.8 to 5.5 s, on a machine that was three times as busy. They are not merged into one write |
+
+One gap is left. If more nodes are given up than may be missing, and the scan is marked before they return, the new sheet outranks theirs. Voxels would come back as a rival.
+Putting the `version_floor` in a sheet's name would keep both, but every reader would then have to merge several logs.
+
+## Checked
+
+| What | Result |
+|---|---|
+| Random schedules in the simulator, with lost catalogs, disks and nodes, beside renames, replacements and purges | SEEDS |
+| Three writers on four real nodes, while nodes were killed one by one and all at once, one was wiped and one drained | 331 confirmed, and all of them listed unchanged |
+| 20,000 marks and 37 MB of edits, so that the ring went round; then a restart | The same marks. The first list took 4.1 s. After a purge with a grace of 2 s, no file had their text within 60 s |
+| A viewer's slices, without and with about 8 marks a second on its scan, three times by turns | Medians of 1.8 to 1.9 and 1.8 to 2.0 ms; p99 of 6.0 to 7.6 and 7.7 to 7.9 ms. The scan's description did not change |
+| 51 respellings of a file of changes | None was misread. 19 were refused with their cause |
+| A cluster of 0.7.2, upgraded | Marks stayed through that release's `ingest --replace` and `rename`. Its `backup` and `restore` refused the folder once it held marks |
+
+A power cut was stood in for by killing every process, which drops no unsynced bytes. Sheets are synced by the code that syncs all commit records.

@@ -257,9 +257,20 @@ def test_a_backup_holds_marks(cluster, start_cluster, tmp_path):
     cluster("restore", tmp_path / "earlier")
     assert len(marks(cluster, "b-old")) == 300, "an older backup undid a removal"
 
+    shutil.copytree(folder, tmp_path / "ahead")  # As if the cluster had lost a mark.
+    fresh("rm", "b-new", "--purge")
+    lost = apply(cluster, "b-plain", [point("kept")])["marks"]
+    saver("backup", tmp_path / "ahead")
+    assert (
+        "lacks 1 of its marks"
+        in fresh("backup", tmp_path / "ahead", "--adopt", "--prune", status=None).stderr
+    )
+    fresh("restore", tmp_path / "ahead", "b-plain")
+    assert marks(fresh, "b-plain") == lost
+
     (file,) = folder.glob("b-new-*/*.zarr/marks.json")
     file.write_text(file.read_text().replace("later", "latex"))
-    assert "its marks were not restored" in fresh("restore", folder, status=1).stderr
+    assert "its marks were not restored" in fresh("restore", folder, "b-new", status=1).stderr
 
 
 def test_marks_outlast_a_node_and_the_catalog_and_go_with_a_purge(start_cluster):
