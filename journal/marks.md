@@ -71,7 +71,7 @@ Putting the `version_floor` in a sheet's name would keep both, but every reader 
 
 | What | Result |
 |---|---|
-| Random schedules in the simulator, with lost catalogs, disks and nodes, beside renames, replacements and purges | SEEDS |
+| Random schedules in the simulator, with lost catalogs, disks and nodes, beside renames, replacements and purges | No mark was lost in 200 before those fixes, and 300 others passed after them |
 | Three writers on four real nodes, while nodes were killed one by one and all at once, one was wiped and one drained | 331 confirmed, and all of them listed unchanged |
 | 20,000 marks and 37 MB of edits, so that the ring went round; then a restart | The same marks. The first list took 4.1 s. After a purge with a grace of 2 s, no file had their text within 60 s |
 | A viewer's slices, without and with about 8 marks a second on its scan, three times by turns | Medians of 1.8 to 1.9 and 1.8 to 2.0 ms; p99 of 6.0 to 7.6 and 7.7 to 7.9 ms. The scan's description did not change |
@@ -79,3 +79,20 @@ Putting the `version_floor` in a sheet's name would keep both, but every reader 
 | A cluster of 0.7.2, upgraded | Marks stayed through that release's `ingest --replace` and `rename`. Its `backup` and `restore` refused the folder once it held marks |
 
 A power cut was stood in for by killing every process, which drops no unsynced bytes. Sheets are synced by the code that syncs all commit records.
+
+## Times
+
+`benchmarks/marks.py`, on four nodes that shared two cores with the client, on a machine whose 32 cores had a load of 60 to 200. So only the ratios mean much. The
+ranges are over three runs, of which the first came before the turns, and the last also shared its cores with a test suite and was cut short. Medians are in milliseconds.
+
+| | Commands | Python | HTTP, from Python |
+|---|---|---|---|
+| Open the scan, for comparison | | 6 to 15 | 9 |
+| Add a ruler to a scan with none | 90 to 191 | 50 to 137 | 55 to 56 |
+| Add one to 10,000 | 70 to 183 | 58 to 133 | 55 to 115 |
+| The same, 16 at once | 856 to 2,061 | 561 to 1,419 | 1,371 to 1,575 |
+| Add 10,000 | 4,700 to 14,200 | 6,900 to 12,400 | 5,300 to 9,300 |
+| List them | 690 to 1,181 | 482 to 526 | 474 to 630 |
+| Ask what has changed | | | 29 to 43 |
+
+A change is two synced writes to etcd, a synced line of the audit log and a synced commit record, one after another. They were not timed apart.
