@@ -56,3 +56,15 @@ The decile of *all* waits kept a crowd on its busiest nodes, which are more than
 
 A client has three cuts of its own beside the shared lag. We took out each, and ran the tests of `flow`. Without the cut for lag eight fail, without that for load two, and without that for slow disks one.
 Several of those have nodes that tell no lag, as 0.7.2's do. With full threads and nodes that do, dropping the first two cost 4% of the timely slices (800 for 836). All three stay.
+
+## By turns
+
+The site that was short of cores, three times each. The clients of the build before and after shared one cluster. The machine had a load of over 100, and these six cores had priority.
+
+| | Reads a slice | On time a second |
+|---|---|---|
+| Before | 7.1, 7.5, 8.3 | 995, 934, 972 |
+| After | 1.4, 2.5, 1.1 | 1,056, 946, 1,189 |
+| 0.7.2 | 100.6, 1.2, 85.2 | 0, 1,066, 0 |
+
+Two of 0.7.2's runs collapsed. Each began just after its cluster's restart, and we did not trace them, so compare with the other. `one_machine.py --only busy`, which showed the fault on 32 cores, has not been run again.

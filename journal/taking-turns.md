@@ -38,3 +38,35 @@ Weighing a slice by its length brought them after 5 s, since a viewer still spok
 
 **One pace of falling cannot suit both a surge and its end.** A viewer who is let back reads a whole slice. With a fall quick enough to end in 2 s, the real strain swung by 800 every 3 s, and half of capacity was exact.
 With a slow one it crept up to 90%, and would have needed half a minute to end. Waits give no warning, but the disks' busy time does.
+
+## Seeds that we did not tune on
+
+Seeds 201 to 203, from half of capacity, scored from 2 s into a surge of 12 s on disks and of 7 s otherwise. The target was 80% of capacity, and all normal 2 s after.
+
+| Limit | Exact and on time, % of capacity | The worst viewer's timely pictures, % | Coarse in the third second after, % |
+|---|---|---|---|
+| Threads, three times | 99, 96, 96 | 44, 44, 41 | 0 |
+| Nodes' links, three times | 91, 91, 91 | 29, 28, 31 | 0 |
+| Disks, twice | 83, 68, 68 | 76, 77, 79 | 13, 0, 0 |
+| Disks, three times | 70, 70, 57 | 78, 74, 78 | 5, 12, 3 |
+
+On threads and links the pacer still does most of the work for the first 5 s. Simulated calm peaks got no coarse picture, also with paused hosts, a tenth of the nodes slow, one hot and one dead. A dead rack was not tried.
+
+## On real nodes
+
+Twelve TLS nodes had 24 modelled disks of 13 MB/s, caches of 64 MB and one scan of 4 GB. They shared six cores with viewers of 640 × 512, on a very busy machine.
+Twenty viewers had 298 slices a second on time of 303, and 25 had 346 of 376, so we take 300 as capacity. Twelve viewers grew to 70, who asked for 1,057, and were scored from 2 to 14 s.
+
+| | Exact and on time | Coarse and on time | The worst viewer's timely pictures, % |
+|---|---|---|---|
+| 0.7.2, once | 0 | | 0 |
+| Clients from before this work | 0, 3 | | 0, 0 |
+| Turns, on nodes that keep a cancelled ask's reads | 140, 136 | Not counted, 707 | Not counted, 49 |
+| **Turns** | 169, 204, 181 | 765, 746, 728 | 63, 70, 59 |
+
+One run's pixels were checked, coarse ones too, and one more through a gateway. None was wrong. Half of the viewers had no turn in those 12 s, since a round is 40.
+
+**Both targets are missed on disks.** Exact slices were 56 to 68% of capacity, and pictures were still coarse in the third second after the surge. With empty caches, 20 viewers had coarse pictures for their first 5 s, and none after.
+The strain overshoots while a surge's first slices are read, and then swings. Two things are untried: telling the strain in a pong, so that a newcomer's first picture is coarse, and counting the voters, so that it falls as soon as they leave.
+
+The benchmark's viewers do not ask for an exact slice when they rest, as the browser does. Each such slice costs as much as a jump, so browsers will have less left for their turns.
