@@ -12,3 +12,5 @@ So could the links of a revoked gateway's sessions, and those of a group that ha
 **Cost.** Whoever has a link can read the name of that group in it.
 
 **A link from a link.** One that was made while the book lacked its maker named neither the gateway nor the group, and so outlived their revocation. A link now makes no other until the node has seen its maker.
+
+**A presentation.** Its token names the session that began it, and has no room for that session's gateway. So a restore reopened the presentations of a revoked gateway. A backup now keeps a notice for each presentation whose maker has ended.

@@ -105,7 +105,8 @@ Result<Json> make_link(const wire::Principal& who, const Json& fields, const std
 Json notices_of(const access::TokenBook& book, const std::string& key) {
   Json answer{{"notices", Json::object()}, {"session_ends", Json::object()}, {"unix_s", book.unix_s()}};
   for (const access::Grant& grant : book.grants()) {
-    if (!grant.revoked) continue;
+    // A presentation's token names the session behind it, and not that session's gateway.
+    if (!grant.revoked && !(wire::is_presentation(grant.id) && book.revoked(grant.begun_by))) continue;
     const std::string notice = access::sign_notice({.id = grant.id,
                                                     .name = "(from a backup)",
                                                     .role = grant.role,

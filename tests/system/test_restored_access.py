@@ -47,7 +47,11 @@ def test_ended_sessions_and_their_links_stay_ended(start_cluster, tmp_path):
         name: call(token, "token.link", name="a", version=1, life_s=3600)["token"]
         for name, token in tokens.items()
     }
-    assert working(links) == working(tokens) == list(tokens)
+    classes = {
+        name: call(token, "presentation.begin", name="a", version=1, life_s=3600)["token"]
+        for name, token in tokens.items()
+    }
+    assert working(links) == working(classes) == working(tokens) == list(tokens)
 
     brief = begin("brief", life_s=1)
     call(tokens["signed out"], "session.end")
@@ -63,7 +67,9 @@ def test_ended_sessions_and_their_links_stay_ended(start_cluster, tmp_path):
     cluster("restore", folder)
     # The links come first, while the cluster has not seen their makers.
     wait_until(lambda: working(links) == ["stays"], what="the end of all other links")
+    wait_until(lambda: working(classes) == ["stays"], what="the end of all other presentations")
     # A link made from one now could not name the gateway, and so would outlive its revocation.
     wait_until(lambda: "has not seen the token" in refusal_to_link(links["stays"]), what="the node's groups")
     wait_until(lambda: working(tokens) == ["stays"], what="the end of all other sessions")
-    assert len(json.loads((folder / "cluster.json").read_text())["session_ends"]) == 2
+    ended = json.loads((folder / "cluster.json").read_text())["session_ends"]
+    assert sorted(each.startswith("p-") for each in ended) == [False] * 2 + [True] * 3
