@@ -245,9 +245,10 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [What the fixes after 0.6.0 cost](runs/what-the-fixes-cost.md)
 - [Seeds past those that the tests run](runs/seeds-past-the-tests.md)
 - [The features of 0.8.0 beside the old ones](runs/new-features-beside-old-ones.md)
-- [Cubes, narrow scans, URLs, labels, DICOMweb and sign-on beside the old features](runs/the-second-days-features-beside-old-ones.md)
+- [Cubes, narrow scans, URLs, labels, DICOMweb and sign-on beside the old features](runs/cubes-urls-and-sign-on-beside-old-features.md)
 - [A review of the tests that 0.8.0 changed](runs/a-review-of-changed-tests.md)
 - [A check of cubes, and of the tests that changed with them](runs/a-check-of-cubes.md)
+- [A review of marks, presenting, turns and batched repair](runs/a-review-of-marks-and-presenting.md)
 - [What 0.8 costs on one machine](runs/what-0-8-costs-on-one-machine.md)
 - [The last check of 0.7.2](runs/the-last-check-of-0-7-2.md)
 - [Final timings on one machine](runs/final-timings.md)
