@@ -75,7 +75,8 @@ Some node is then always far behind the rest by chance, and a move off it only f
 | A tenth have | Failed too | Worse on sixty machines, below. Where a tenth of the nodes are slow, they excuse one another |
 | **The viewer's pacer has found the cluster past its capacity** | Passes | Hedges of silent nodes have the same condition |
 
-The runs above had no condition. The switches for these are in the history, with the subject "Trial: conditions for a move".
+With that condition, the four slow nodes left 5.2, 27 and 31% late in the first second, 0.4, 11 and 26% in the next, and 0.1, 1.3 and 8.3% in the two after. That was another visit to the guest.
+The earlier tables had no condition. The switches for these are in the history, with the subject "Trial: conditions for a move".
 
 ## On sixty machines
 

@@ -33,9 +33,17 @@ One of four racks restarts every 7 s under 24 viewers, which keep the cores over
 | 13 | 6.9, 0.8, 3.0, 6.7, 1.6 | 3.0, 1.3, 0.8, 0.6, 1.1 |
 
 Every rack was up within 3.1 s, with or without the list. The mean fell from 2.0% to 1.1%, but one seed of three gives most of that, and the host held up the guest in the first and the third. **The target of under 1% in every 5 s is missed here.**
-The list was not timed apart from the moves.
 
-The first 5 s are among the worst, and they hold only the first rack's leaving and its start. The list cannot help the leaving: a quarter of what is in view moves to cold partners within 1.5 s.
-Handing the list to the partners before a stop, or leaving more slowly, is the next thing to try. Neither was built.
+A second visit timed the list by itself, at fc88acef, with only the first two racks restarting. The host held up the guest badly for seed 13.
+
+| Seed | Without the list | With it | With it, and leaving over 3.5 s and not 1.5 |
+|---|---|---|---|
+| 11 | 0.2, 0.3, 0.4 | 2.4, 0.0, 0.0 | 0.9, 0.1, 0.1 |
+| 12 | 0.0, 0.5, 0.1 | 1.3, 0.2, 0.1 | 0.0, 0.0, 1.0 |
+| 13 | 6.7, 0.3, 7.6 | 4.7, 2.5, 1.4 | 0.3, 4.4, 4.1 |
+
+**So the list shows no gain here, and in the two calm turns the first 5 s were worse with it.** That window holds the first rack's start. Our guess is that eight nodes which fill fresh caches at full speed take cores and memory from the others,
+which separate machines would not. It was not traced. The scenario `rolling` of `benchmarks/machines` can tell, and if the list gains nothing there either, it should go.
+Leaving more slowly moved the late slices to later windows, with the start, and so was not adopted. Handing the list to the partners before a stop was not built.
 
 On disks that were already too slow for the calm load, with 4 to 11% late before any stop, single runs on shared cores showed no gain: 8 to 28% were late before, and 9 to 44% with the list.
