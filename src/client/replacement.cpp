@@ -242,8 +242,9 @@ std::optional<std::set<std::string>> Replacement::stated_keys(const Attributes& 
   } else {
     stated.insert(given_.attributes.begin(), given_.attributes.end());
     stated.insert(options_.tags.begin(), options_.tags.end());
-    for (const std::string_view key : kSuvKeys) stated.emplace(key, "");
   }
+  if (!options_.copy_of)  // A mend keeps the scan's own SUV.
+    for (const std::string_view key : kSuvKeys) stated.emplace(key, "");
   const auto keys = stated | std::views::keys;
   return std::set<std::string>(keys.begin(), keys.end());
 }

@@ -425,6 +425,9 @@ Result<Outcome> Filing::ingest(const std::string& name, const ScanInfo* earlier,
           (key.starts_with("patient") ? earlier->attributes.contains(key) : restated))
         options.tags.emplace(key, value);
     }
+    for (const auto& attribute : candidate_.attributes) {
+      if (is_suv_key(attribute.first)) options.tags.insert(attribute);
+    }
     options.tags.merge(without_suv(without_provenance(earlier->attributes)));
     options.tags_from = earlier->attributes;
   }

@@ -29,6 +29,20 @@ TEST(Inheriting, TakesWhatIsNotStatedAtTheCommit) {
   });
 }
 
+// A client of release 0.7.2 takes the SUV's attributes for tags, and so leaves them unstated.
+TEST(Inheriting, PassesAnSuvOnlyToTheSameVoxels) {
+  play_keeping([](Stage& stage) {
+    const Attributes tags{{"modality", "PT"}, {"suv_basis", "70 kg"}, {"suv_factor", "0.0004"}};
+    ScanInfo pet = scan_with(tags);
+    ASSERT_TRUE(ingest_with(stage, "a", pet));
+    EXPECT_EQ(replace(stage, pet, {}).attributes, tags);
+    pet.voxels_crc32 = 11;
+    EXPECT_EQ(replace(stage, pet, {"suv_basis", "suv_factor"}).attributes, tags);
+    pet.voxels_crc32 = 12;
+    EXPECT_EQ(replace(stage, pet, {}).attributes, (Attributes{{"modality", "PT"}}));
+  });
+}
+
 TEST(Inheriting, AMendBringsBackNoLiftedProtection) {
   play_keeping([](Stage& stage) {
     stage.ingest("a");

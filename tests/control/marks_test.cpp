@@ -1,6 +1,8 @@
 // Marks stay with their scan, outlast what it outlasts, and end with it.
 #include "catalog/marks.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "control/kv/seal.h"
 #include "edits.h"
 #include "seeds.h"
@@ -118,6 +120,17 @@ TEST(Marks, NeverPassToAnotherScanOfTheName) {
     EXPECT_EQ(texts(stage, "a"), Texts());
     edited(stage, "a", undeleting(2));
     EXPECT_EQ(texts(stage, "a"), Texts{"second"});
+  });
+}
+
+TEST(KnownIssues, MarksDoNotPassToAnotherPatientThroughAVersionThatNamesNone) {
+  play_marked([](Stage& stage) {
+    edited(stage, "a", {.changes = {.tags = {{"patient_name", "Ann"}}}});
+    ASSERT_TRUE(ingest_with(stage, "a", other_voxels()));
+    ScanInfo third = scan_with({{"patient_name", "Bo"}});
+    third.voxels_crc32 = 8;
+    ASSERT_TRUE(ingest_with(stage, "a", third));
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts(stage, "a"), Texts()), "nodule outdated");
   });
 }
 

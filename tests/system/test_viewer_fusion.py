@@ -149,3 +149,16 @@ def test_scans_that_may_be_unrelated_are_never_fused_silently(cluster, gateway, 
     for name, warning in ("a-stranger", "another patient"), ("bare", "share a frame of reference"):
         browser.show(gateway, "ct", labels=name)
         wait_until(lambda warning=warning: warning in browser.text("labels-problem"))
+
+
+def test_a_pet_that_gains_slices_keeps_its_suv(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2)
+    folder = write_pet(tmp_path / "archive/pet", 2)
+    (folder / "2-0.dcm").rename(tmp_path / "late")
+    cluster("import", folder.parent)
+    (first,) = cluster.json("ls")["scans"]
+    (tmp_path / "late").rename(folder / "2-0.dcm")
+    cluster("import", folder.parent)
+    (grown,) = cluster.json("ls")["scans"]
+    assert grown["dims"][2] == first["dims"][2] + 1
+    assert grown["attributes"].get("suv_factor") == first["attributes"]["suv_factor"]

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/suv.h"
 #include "catalog/directory.h"
 #include "catalog/layout_changes.h"
 #include "catalog/name_taken.h"
@@ -294,7 +295,10 @@ Result<catalog::ScanRecord> as_successor(catalog::ScanRecord record, const Commi
   record.info.is_protected |= current.is_protected;
   if (!ingest.stated) return record;
   if (mends) record.info.is_protected = current.is_protected;
-  record.info.attributes = inherit(current.attributes, std::move(record.info.attributes), *ingest.stated);
+  // A client of release 0.7.2 takes the SUV's attributes for tags, and would pass them to other voxels.
+  const bool same_voxels = current.voxels_crc32 == record.info.voxels_crc32;
+  record.info.attributes = inherit(same_voxels ? current.attributes : without_suv(current.attributes),
+                                   std::move(record.info.attributes), *ingest.stated);
   MT_TRY(check_description(record.info));
   return record;
 }
