@@ -6,6 +6,9 @@
 namespace microtome::ops {
 namespace {
 
+// Sixteen peak slices. A slab of more would take many viewers' disks, cache and turns.
+constexpr std::int64_t kMostViewedSamples = std::int64_t{16} * 2560 * 2048;
+
 geometry::Shape shape_of(const Version& version) { return geometry::shape_of(version->record.info); }
 
 // Nobody waits for a read-ahead, so there is none for a plane that is not valid or takes long to plan.
@@ -79,6 +82,9 @@ SliceJob::SliceJob(ByteView parameters, const geometry::Cut& cut, const ImageOrd
     : ImageJob(kName, parameters, divided(cut, wanted), wanted) {
   for_cubes = {kByCubes,
                std::string(text_of(geometry::encode_divided_cut(cut_.division(), parameters).view()))};
+  const geometry::Plane& plane = cut.plane();
+  order.background =
+      plane.planes > 1 && std::int64_t{plane.width} * plane.height * plane.planes > kMostViewedSamples;
 }
 
 std::vector<ExtentId> SliceJob::split() {
