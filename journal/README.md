@@ -239,6 +239,7 @@ These keep the full tables, and name the commits that were measured. [Performanc
 
 - [A repair and a crowd on sixty machines](runs/a-repair-on-sixty-machines.md)
 - [The whole archive, at its true counts](runs/the-whole-archive.md)
+- [Crowds, a surge and a 3-D view on sixty machines](runs/crowds-on-sixty-machines.md)
 - [Cubes and whole copies on sixty machines](runs/cubes-on-sixty-machines.md)
 - [Cubes on one machine, without AVX-512](runs/cubes-on-one-machine.md)
 - [The full size, with shared lags](runs/the-full-size-with-shared-lags.md)
