@@ -301,7 +301,10 @@ Time SimCluster::Node::look_up(ExtentId extent, Time now) {
 }
 
 SimCluster::SimCluster(std::uint64_t seed, std::size_t count, std::size_t window_bytes)
-    : random(seed), nodes(count), gather(*this, {.window_bytes = window_bytes, .seed = seed}), ids_(count) {
+    : random(seed),
+      nodes(count),
+      gather(*this, {.window_bytes = window_bytes, .seed = seed, .stopwatch = [] { return Time(); }}),
+      ids_(count) {
   std::iota(ids_.begin(), ids_.end(), 0);
   gather.set_members(ids_);
 }
