@@ -102,4 +102,8 @@ A 1024² viewer ran beside one other client, on two one-thread nodes with six di
 The third turn of the new build met a burst of compiling on the same cores. An earlier turn gave 26, 47 and 48 before, and 14, 21 and 14 with the change. So a MIP, which raised the p99 by 1.8 to 3 times, raises it by 1.0 to 1.3 in the calm turns.
 **For thick slabs no gain was shown, and the aim of 20% is not shown for either.** With 120 slices on shared cores, the noise is as large as that aim.
 
-So the trial is not in the product. It would also take a person who scrubs thick slabs out of the cache, which was not timed. The build that timed the reads alone is a5011de0.
+So that trial was not kept. The build that timed the reads alone is a5011de0.
+
+**The client now marks a slab of over sixteen peak slices' samples as background work.** A node that decided alone would leave the client hedging those asks, and reporting their waits as lag. The higher bound keeps ordinary slabs in the cache.
+`benchmarks/heavy_readers.py` gave the heavy reader enough data to matter, which the first trial lacked. [The manual](../docs/performance.md#beside-heavy-readers) has the figures: the viewer's p99 fell about twelvefold.
+The price is that the slabs themselves came at 3.4 a second and not 5.5, and that a slow disk does not pass their reads to the other copy. Slabs just under the bound, and curved reformats, still compete with viewers.

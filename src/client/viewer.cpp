@@ -253,7 +253,7 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   job->deadline = request->deadline;
   job->order.background |= request->options.background;
   job->pacer = job->order.background ? background_pacer_ : (out_of_turn ? coarse_pacer_ : pacer_);
-  if (request->takes_turns()) job->turn = turn_;
+  if (request->takes_turns() && !job->order.background) job->turn = turn_;
   job->in_turn = job->turn && !out_of_turn;
   job->watched = request->options.supersede;
   job->view = request->options.view;
