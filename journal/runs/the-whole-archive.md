@@ -50,3 +50,53 @@ The cells stay as they are, with a row in the known issues. Heirs from other cel
 
 **The question, written before the run.** With those changes, on machines of four cores that joined in order, how long does the rack's repair take beside 400 viewers, and do they notice?
 How do the main job with nothing shared, a crowd of 300 and a rolling restart fare on the whole archive? A crowd of 75 was too small to tell designs apart.
+
+**The answer: the main job holds at 45 TB. A crowd's jumps do not, and the repair would have taken over half an hour.** None of 3 million slices was wrong.
+
+The code was b27ff7a2, which has the fixed deal and the moves off slow disks, but no turns. There were 240 storage machines with AVX-512 and **computed disks**, 200 client machines, 400 viewers and TLS. Each scenario ran once, and 0.7.2 cannot run on such disks.
+In any second, 7 to 8% of the storage machines lost over 30% of their time. The figures leave out the 30 to 40 starved client machines, so **every run is void as an absolute figure**. Brackets include them.
+The visit took 660 core-hours, a third of it in starting machines. That left nothing for the rolling restart, the repair's end or the growth.
+
+| | p50, ms | p90 | p99 | Late, % | Reads a slice |
+|---|---|---|---|---|---|
+| The peak, for 6 s | 23 | 35 | 53 [228] | 0.00 [1.1] | 89 |
+| Nothing shared | 24 | 37 | 62 [∞] | 0.04 [1.6] | 119 |
+| A crowd of 300 | 32 | 106 | ∞ | 7.3 [10] | 36 |
+| The same, declared | 31 | 145 | ∞ | 9.0 [12] | 36 |
+| A rack's loss and the first 7 minutes of its repair | 36 | 86 | 340 [∞] | 1.7 [3.9] | 63 |
+
+The crowds' rows include 5 s before the crowd. The first cold start had 11 and 3.5% late in its first two seconds, and three later ones at most 1.2%.
+
+### Where the time goes
+
+Means in ms from the request, with nothing shared.
+
+| | A typical slice | The slowest 1% |
+|---|---|---|
+| Planned and sent | 0.1 | 2.6 |
+| Half of its 62 nodes have answered | 11.0 | 41 |
+| 90% have | 16.3 | 55 |
+| The last has | 23.8 | 86 |
+| An ask among the first 90%: for its node's thread; disks; cutting; network | 0.4; 0.0; 0.4; 9.6 | 0.6; 0.2; 0.4; 35 |
+| The last ask: for its hedge; its thread; disks; network | 3.6; 4.2; 0.2; 15 | 14; 8.3; 2.4; 58 |
+
+The limit is the 16 ms by which 90% have answered, so the p99 is 3.8 times that, where the aim is 2. A slice took 38.5 ms of the nodes' CPU, computing the blobs included, and 8.2 of the client's. The median storage machine was 41% busy, and its disks 8%.
+The slowest slices are slow from their first half on, in the network or the client's socket. So most of what is left is not one node's fault.
+
+### The crowd
+
+Between jumps, under 0.6% were late. **In the second of its start and of each jump, 24 to 32% were, and 23 to 57% if it declared itself.** The simulator had given the declared crowd none.
+In one such second, the slowest 1% waited for loans: 100 to 130 ms at a typical node, and 300 to 500 at the last. Two nodes ended all of those slices in the declared run. A slow relay or caching node is not hedged while it answers pings, which is our first suspect.
+The earlier deal was not run here, so we do not know whether the new one gains at this size. [Copies on disk](../a-fixed-deal.md), which would make a jump move nothing, are the other next step.
+
+### The repair
+
+`status` now took 1 to 4 s throughout, and raised no false alarm. In 7 minutes of copying, 50 of 148 million extents got their second copy, at about 3.7 GB/s.
+
+**The machines were meant to join in order, but the first seventy or so joined at once, and one cell had four nodes of the rack.** About that cell's number of nodes copied at their floor of 40 MB/s, and were 60 to 74% busy. The median taker copied 18 MB/s.
+That cell's 11 nodes had about 950 GB to copy, so we calculate 36 minutes. Every move waited for them and gave up its turn after 60 s, so no scan had ended, and `status` showed no fewer extents with one copy.
+
+The rack's first 5 s had 3.1% late. Half of the 87 windows of 5 s had 1% or more, and the worst 7.1%. The slowest slices waited for a slow machine that held the only copy.
+Seventeen slices failed as `unavailable`, in two bursts, when such a holder did not answer. We did not check how long it was silent.
+
+**What stands in the way of 15 minutes:** with even cells the floor gives 20, and a machine that is 60% busy gets no more than the floor. Going faster there would make more slices late. So it needs takers from outside the cell, at a cost in the odds of loss, or cheaper copies.
