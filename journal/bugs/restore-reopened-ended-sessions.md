@@ -11,6 +11,8 @@ So could the links of a revoked gateway's sessions, and those of a group that ha
 
 **Cost.** Whoever has a link can read the name of that group in it.
 
+**A presentation.** Its link named only its maker, so a gateway's revocation after the restore did not end it. It now names the gateway too.
+
 **A link from a link.** One that was made while the book lacked its maker named neither the gateway nor the group, and so outlived their revocation. A link now makes no other until the node has seen its maker.
 
 **A presentation.** Its token names the session that began it, and has no room for that session's gateway. So a restore reopened the presentations of a revoked gateway. A backup now keeps a notice for each presentation whose maker has ended.

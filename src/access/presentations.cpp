@@ -25,6 +25,7 @@ Result<Grant> new_presentation(Grant link, const std::vector<Grant>& listed) {
   }
   if (std::ranges::count_if(listed, any) >= kMostPresentations)
     return fail(Code::invalid, "the cluster has its limit of {} presentations", kMostPresentations);
+  link.gateway = link.begun_by;
   link.begun_by = std::exchange(link.id, std::string(wire::kPresentationIdStart) + random_hex(7));
   return link;
 }

@@ -70,7 +70,8 @@ Result<wire::Principal> TokenBook::authenticate(const std::string& token) {
   const bool of_node = grant.role == name_of(wire::Role::node);
   if (!of_node && grant.linked_version == 0 && !lists(grant.id)) absorb({grant});
   const bool doubted = doubtful_ && !of_node;  // Read first: a merge comes before the doubt's end.
-  if (revoked(grant.id) || revoked(grant.begun_by)) return refused(grant, "has been revoked");
+  if (revoked(grant.id) || revoked(grant.begun_by) || revoked(grant.gateway))
+    return refused(grant, "has been revoked");
   if (doubted && grant.role != name_of(wire::Role::admin)) return wire::token_in_doubt();
   wire::Principal who{grant.name, rights_of(grant), grant.id};
   if (who.rights.scopes.empty()) return refused(grant, "is only in groups that no longer exist");

@@ -80,6 +80,7 @@ std::string sign_token(const Grant& grant, const std::string& key) {
   if (grant.expires_unix_s != 0) token.add_claim("exp", grant.expires_unix_s);
   if (grant.linked_version != 0) token.add_claim("link", grant.linked_version);
   if (grant.is_session()) token.add_claim("begun_by", grant.begun_by);
+  if (!grant.gateway.empty()) token.add_claim("gateway", grant.gateway);
   return token.signature();
 }
 
@@ -99,7 +100,8 @@ Result<Grant> read_token(const std::string& token, const std::string& key) {
                .linked_version = claims.value("link", std::uint64_t{0}),
                .scopes = claims.value("grants", Texts()),
                .groups = claims.value("groups", Texts()),
-               .begun_by = claims.value("begun_by", "")};
+               .begun_by = claims.value("begun_by", ""),
+               .gateway = claims.value("gateway", "")};
 }
 
 std::string sign_notice(const Grant& grant, const std::string& key) {

@@ -25,6 +25,9 @@ struct Grant {
   std::vector<std::string> scopes{};
   std::vector<std::string> groups{};
   std::string begun_by{};  // Of a session: the id of the gateway's token, with which it is revoked.
+  // Of a presentation's link: its maker's `begun_by`, since a restored book may lack the maker. No book holds
+  // it.
+  std::string gateway{};
 
   bool operator==(const Grant&) const = default;
   [[nodiscard]] bool plain() const { return scopes.empty() && groups.empty(); }

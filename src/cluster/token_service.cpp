@@ -260,7 +260,8 @@ Result<Json> TokenService::begin_presentation(const wire::Principal& who, const 
   const access::Grant link =
       MT_TRY(access::new_presentation(MT_TRY(link_for(who, fields, book_)), book_.grants()));
   access::Grant entry = link;
-  entry.linked_version = 0;  // No book holds that.
+  entry.linked_version = 0;  // No book holds these.
+  entry.gateway.clear();
   MT_TRY(issue(who, entry,
                fmt::format("began the presentation {} of {} version {}", link.id, dump(link.prefix),
                            link.linked_version)));

@@ -38,10 +38,11 @@ def test_ended_sessions_and_their_links_stay_ended(start_cluster, tmp_path):
         cluster("group", "set", group, "--role", "read")
     gateways = {
         name: cluster.json("token", "create", name, "--grant", "sign-on")["token"]
-        for name in ("gateway", "stolen")
+        for name in ("gateway", "stolen", "stolen later")
     }
     tokens = {name: begin(name)["token"] for name in ("stays", "barred", "signed out")}
     tokens["by a revoked gateway"] = begin("ann", gateway="stolen")["token"]
+    tokens["by one revoked after the restore"] = begin("cy", gateway="stolen later")["token"]
     tokens["in a narrowed group"] = begin("bo", group="narrowed")["token"]
     links = {
         name: call(token, "token.link", name="a", version=1, life_s=3600)["token"]
@@ -65,6 +66,8 @@ def test_ended_sessions_and_their_links_stay_ended(start_cluster, tmp_path):
     cluster.up()
     cluster("backup", folder)
     cluster("restore", folder)
+    refusal_to_link(gateways["stolen later"])  # The cluster lists a token once it has been used.
+    wait_until(lambda: "error" not in cluster.json("token", "revoke", "stolen later", status=None))
     # The links come first, while the cluster has not seen their makers.
     wait_until(lambda: working(links) == ["stays"], what="the end of all other links")
     wait_until(lambda: working(classes) == ["stays"], what="the end of all other presentations")
