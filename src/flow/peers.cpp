@@ -163,8 +163,7 @@ double Peers::others_wait_ms(const Peer& peer) const {
   const Figures waits = figures(peers_, peer.heard_at - kRecovery, &peer, &Peer::wait_ms);
   const double mean =
       std::reduce(waits.begin(), waits.end()) / static_cast<double>(std::max(waits.size(), 1UZ));
-  return std::max(
-      mean, quantile(figures(peers_, peer.heard_at - kRecovery, &peer, &Peer::disk_wait_ms), kNearlyAll));
+  return std::max(mean, others_disk_wait_ms(peer, kNearlyAll));
 }
 
 // The busier the nodes are, the more of the sound ones have a queue.
@@ -172,6 +171,10 @@ float Peers::usual_lag_percent() const {
   const double part = std::clamp(mean_load(), 0.5, kMostThatQueue);
   return static_cast<float>(
       quantile(figures(peers_, heard_at_ - kWatchInterval, nullptr, &Peer::mean_lag_percent), part));
+}
+
+double Peers::others_disk_wait_ms(const Peer& peer, double part) const {
+  return quantile(figures(peers_, peer.heard_at - kRecovery, &peer, &Peer::disk_wait_ms), part);
 }
 
 void Peers::on_answers(Peer& peer, float load, Duration read, Duration queued) {

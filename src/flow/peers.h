@@ -154,6 +154,8 @@ class Peers {
   // Work that moves has to be read and cached a second time. So a wait justifies that only if it is far
   // longer than the waits at the nodes that the work would go to. Otherwise moves would feed the overload.
   [[nodiscard]] static bool worth_moving(Duration waited, double wait_ms);
+  // The wait for the disks that this part of the other nodes have lately kept within.
+  [[nodiscard]] double others_disk_wait_ms(const Peer& peer, double part) const;
   // Whether a request must no longer wait for the node.
   [[nodiscard]] bool given_up(const Peer& peer, const Deadline& deadline, Time now) const;
 
