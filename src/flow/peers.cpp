@@ -183,6 +183,15 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
   if (held) smooth(usual_transit_, std::max(waited - *held, Duration{}));
 }
 
+void Peers::on_slow_disks(Peer& peer, Duration wait, int cut) {
+  peer.disk_wait_ms = std::max(peer.disk_wait_ms, std::min(to_ms(wait), 1000.0));
+  if (cut == 1) {
+    peer.weight = std::max(kLeastWeight, std::min(peer.weight, 1.0F) * static_cast<float>(std::clamp(others_wait_ms(peer) / to_ms(wait), 0.0, 1.0)));
+    peer.slow_disks = true;
+  }
+  if (cut == 3) peer.weight = kLeastWeight;
+}
+
 void Peers::probe(Peer& peer, Time now) {
   if (!peer.probed_at) ping(peer, now);
 }

@@ -119,6 +119,7 @@ class Peers {
   // An ask ended, by its last answer or by being given to other holders. The times are of listening. A node
   // that lags or is loaded far beyond the others loses weight. `held` is the time that it kept the ask.
   void on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optional<Duration> held);
+  void on_slow_disks(Peer& peer, Duration wait, int cut);
   // Answers came, which the node's disks had kept for `read`, and its other work for `queued`.
   void on_answers(Peer& peer, float load, Duration read, Duration queued);
   // This process was idle or not reading, so silence before now proves nothing.

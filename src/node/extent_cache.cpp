@@ -80,6 +80,28 @@ void ExtentCache::get(Reader& reader, const Demand& demand, std::span<const Exte
   if (!hurried.empty()) reader.hurry(demand.version, hurried);
 }
 
+std::size_t ExtentCache::withdraw(Reader& reader, const Demand& demand) {
+  const auto is_own = [&](const AskerPtr& asker) {
+    return asker->demand.client == demand.client && asker->demand.task == demand.task;
+  };
+  std::size_t waits = 0;
+  std::vector<ExtentId> unwanted;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [key, load] : loading_) {
+      const auto own = std::ranges::remove_if(load.askers, is_own);
+      if (own.empty()) continue;
+      waits += own.size();
+      load.askers.erase(own.begin(), own.end());
+      if (!load.askers.empty()) continue;
+      load.withdrawn = true;
+      unwanted.push_back(key.extent);
+    }
+  }
+  if (!unwanted.empty()) reader.withdraw(demand.version, unwanted);
+  return waits;
+}
+
 void ExtentCache::prefetch(Reader& reader, const Demand& demand, std::span<const ExtentId> extents) {
   std::vector<ExtentId> reads;
   {
@@ -183,7 +205,8 @@ void ExtentCache::on_read(Key key, std::span<const store::Found> found) {
     }
     for (AskerPtr& asker : load.askers) {
       // One who insists may have joined a read that was allowed to be late.
-      const bool again = arrival.kind == Kind::late && asker->demand.insist && !load.insisted;
+      const bool again =
+          arrival.kind == Kind::late && (load.withdrawn || (asker->demand.insist && !load.insisted));
       owed.push_back({asker->demand.task, again ? Kind::retry : arrival.kind, arrival.extent});
       askers.push_back(std::move(asker));
     }
