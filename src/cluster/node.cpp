@@ -259,7 +259,7 @@ class Node {
     tiles_ = MT_TRY(
         node::TileService::install(*server_, *store_, cache, config_.token_key,
                                    {config_.id, config_.credentials(), [this] { return agent_->roster(); }},
-                                   [this](const auto&... ask) { return gate_->check(ask...); }));
+                                   [this](const auto&... ask) { return gate_->check(ask...); }, dir_ / "hot-list"));
     transfers_ = MT_TRY(
         node::TransferService::install(*server_, *store_, config_.id, config_.credentials(), *directory_));
     control::AgentOptions options{config_.id, config_.address, config_.rack, config_.cluster_id,

@@ -7,6 +7,7 @@
 #include "flow/lag.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
+#include "node/reloader.h"
 #include "node/tile_session.h"
 #include "ops/lacks.h"
 #include "wire/connection.h"
@@ -47,15 +48,25 @@ Load read_load(store::Store& store) {
               wire::last_counts());
 }
 
+// How fit the node tells its clients that it is.
+struct Fitness {
+  const Reloader& reloader;
+  flow::MeanLag mean_lag{};
+
+  [[nodiscard]] std::uint8_t lag_percent(Time now) const {
+    return std::max(mean_lag.percent(now), reloader.lag_percent(now));
+  }
+};
+
 // A session on a real connection.
 class SocketSession : public wire::Session, SessionHost {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
-                flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
+                Fitness& fitness, const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
         principal_(principal),
         connection_(connection),
-        mean_lag_(mean_lag),
+        fitness_(fitness),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
@@ -86,14 +97,14 @@ class SocketSession : public wire::Session, SessionHost {
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
-  void on_lag(std::uint8_t percent) override { mean_lag_.add(percent, now()); }
-  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return mean_lag_.percent(now()); }
+  void on_lag(std::uint8_t percent) override { fitness_.mean_lag.add(percent, now()); }
+  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return fitness_.lag_percent(now()); }
 
   const TileService::NameCheck check_name_;
   const wire::Principal& principal_;  // The server keeps it up to date, and for longer than the session.
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
-  flow::MeanLag& mean_lag_;
+  Fitness& fitness_;
   bool yields_ = false;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;
@@ -103,17 +114,24 @@ class SocketSession : public wire::Session, SessionHost {
 // cache's memory is touched ahead of use, but only as far as the node has data to fill it.
 class BackedCache : public TileService {
  public:
-  BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours)
+  BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours, Path hot_list)
       : cache_(std::move(cache)),
         store_(store),
         borrower_(*cache_, std::move(neighbours)),
+        reloader_(std::move(hot_list), *cache_, store),
         thread_([this](const std::stop_token& stop) { follow(stop); }) {
-    store_.on_removed([this](VersionId version) { cache_->forget(version); });
+    store_.on_removed([this](VersionId version) {
+ cache_->forget(version);
+ reloader_.forget(version);
+ });
   }
   ~BackedCache() override { store_.on_removed({}); }
 
-  [[nodiscard]] flow::MeanLag& mean_lag() { return mean_lag_; }
-  [[nodiscard]] ExtentCache& cache() const { return *cache_; }
+  [[nodiscard]] Fitness& fitness() { return fitness_; }
+  void clear() {
+    back();
+    reloader_.clear();
+  }
 
   // Called on the loop's thread.
   Result<ExtentReader*> reader_for(wire::Loop& loop) {
@@ -143,11 +161,12 @@ class BackedCache : public TileService {
   store::Store& store_;
   Borrower borrower_;
   Popularity popularity_;
-  flow::MeanLag mean_lag_;
   std::mutex mutex_;
   std::size_t backed_ = 0;
   std::mutex readers_mutex_;
   std::map<wire::Loop*, std::unique_ptr<ExtentReader>> readers_;
+  Reloader reloader_;  // Its reads may be awaited by the readers.
+  Fitness fitness_{reloader_};
   std::jthread thread_;
 };
 
@@ -175,22 +194,20 @@ std::int64_t tile_threads() { return thread_meters().count; }
 Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, store::Store& store,
                                                           std::size_t cache_bytes,
                                                           const std::string& pass_key, Neighbours neighbours,
-                                                          NameCheck check_name) {
+                                                          NameCheck check_name, Path hot_list) {
   auto service =
-      std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store, std::move(neighbours));
-  ExtentCache& cache = service->cache();
+      std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store, std::move(neighbours), std::move(hot_list));
   server.on_stream([&backed = *service, pass_key, check_name = std::move(check_name)](
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
     return std::make_unique<SocketSession>(connection, principal,
-                                           *MT_TRY(backed.reader_for(connection.loop())), backed.mean_lag(),
+                                           *MT_TRY(backed.reader_for(connection.loop())), backed.fitness(),
                                            pass_key, check_name);
   });
-  server.on_ping([&mean_lag = service->mean_lag()] { return mean_lag.percent(Clock::now()); });
+  server.on_ping([&fitness = service->fitness()] { return fitness.lag_percent(Clock::now()); });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
-            [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
-              backed.back();
-              cache.clear();
+            [&backed = *service](const wire::Principal&, const wire::Message&) {
+              backed.clear();
               return wire::Message{};
             });
   server.on(
