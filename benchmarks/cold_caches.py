@@ -4,7 +4,8 @@
     benchmarks/cold_caches.py /dev/shm ../release/build/bin/microtome build/bin/microtome
 
 `start`    All viewers begin at once on empty caches.
-`slow`     The same, but the disks of two nodes in twelve run at an eighth of their speed.
+`slow`     The same, but the disks of every eighth node run at an eighth of their speed. They are in one rack.
+`pairs`    Those of every sixth node do. They are in two racks, so some extents have only slow holders.
 `rack`     One of four racks dies.
 `rolling`  Each rack in turn is stopped and started again.
 
@@ -140,7 +141,7 @@ def sleep_until(moment: float) -> None:
 
 
 def end_nodes(nodes: list[dict[str, Any]], number: signal.Signals) -> None:
-    processes = [os.pidfd_open(node["local"]["pid"]) for node in nodes]
+    processes = [os.pidfd_open(node["pid"]) for node in nodes]
     for process in processes:
         signal.pidfd_send_signal(process, number)
     for process in processes:
@@ -153,6 +154,10 @@ def start(site: Site, seed: int) -> str:
 
 
 def slow(site: Site, seed: int) -> str:
+    return site.play(site.generate(seed, 4, range(1, site.options.nodes, 8)), [0, 1, 2, 4], lambda zero: None)
+
+
+def pairs(site: Site, seed: int) -> str:
     return site.play(site.generate(seed, 4, range(1, site.options.nodes, 6)), [0, 1, 2, 4], lambda zero: None)
 
 
@@ -183,7 +188,7 @@ def rolling(site: Site, seed: int) -> str:
 
 
 def main() -> None:
-    trials = {trial.__name__: trial for trial in (start, slow, rack, rolling)}
+    trials = {trial.__name__: trial for trial in (start, slow, pairs, rack, rolling)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("dir", type=Path)
     parser.add_argument("builds", nargs="+")
