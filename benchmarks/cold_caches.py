@@ -31,7 +31,7 @@ from typing import Any
 
 RACKS = 4
 DISKS = 4
-SCANS = 4
+SCANS = 4  # At a scale of 1.
 LATE_MS = 200
 LEAD_S = 3
 FAULT_AT_S = 5
@@ -64,14 +64,15 @@ class Site:
     def generate(self, seed: int, seconds: int, slow_nodes: range = range(0)) -> Path:
         """The scans are the same for every seed."""
         options, out = self.options, self.folder / "scenario"
+        scans = SCANS * options.scale
         recipe = {
             "nodes": options.nodes,
             "viewers": options.viewers * options.scale,
             "size": "1280x1024",
             "step": 2,
-            "scans-gb": 12 * SCANS,
-            "computed-scans": SCANS + 1,
-            "computed-gb": 12 * SCANS + 1,
+            "scans-gb": 12 * scans,
+            "computed-scans": scans + 1,
+            "computed-gb": 12 * scans + 1,
             "cache-mb": options.cache_mb,
             "disk-mb-per-s": options.disk_mb_per_s,
             "ingest-mb-per-s": 0,
