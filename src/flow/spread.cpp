@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "base/trial.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -57,7 +59,7 @@ std::size_t Spread::teams_for(const Job& job) const {
 
 // It depends on nothing that a client has measured, so a whole class agrees.
 bool Spread::is_declared_hot(const Job& job) const {
-  return told_popularity(job) >= std::max(kLeastCrowd, kToldPaybacks * break_even(job)) &&
+  return told_popularity(job) >= std::max(kLeastCrowd, TRIAL(PAYS, kToldPaybacks) * break_even(job)) &&
          job.stats.extents * teams_for(job) * job.loan_cost <= kMostLoansEach * members_.size();
 }
 
@@ -67,7 +69,7 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job);
   if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
-  const double paybacks = is_steerable(job) ? std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
+  const double paybacks = is_steerable(job) ? TRIAL(DECLINE, 1) * std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
                                             : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/cube_name.h"
+#include "base/trial.h"
 #include "catalog/fill.h"
 #include "client/motion.h"
 #include "flow/lag.h"
@@ -134,6 +135,8 @@ struct SimSite::Node : node::Extents {
     VersionId content = 0;
     std::uint32_t weight = 1;
     std::vector<bool> resident;
+    std::vector<bool> on_disk;  // Disposable copies. Empty until the node is dealt the version.
+    std::vector<ExtentId> to_copy;
     boost::unordered_flat_map<ExtentId, std::vector<std::pair<Thread*, node::Demand>>> loading;
   };
 
@@ -203,6 +206,7 @@ struct SimSite::Node : node::Extents {
       cached.weight = site.weight_of(version);
       cached.resident.resize(geometry::extent_count(version.record.shape()));
     }
+    if (demand.may_borrow && cached.on_disk.empty() && TRIAL(COPIES, 0) != 0) begin_copies(version, cached);
     ops::Lenders lenders;
     for (const ExtentId extent : extents) {
       if (cached.resident[extent]) {
@@ -212,7 +216,7 @@ struct SimSite::Node : node::Extents {
       const auto [load, added] = cached.loading.try_emplace(extent);
       if (found != nullptr) load->second.emplace_back(current, demand);
       if (!added) continue;
-      if (version.placement->holders(extent).contains(id)) {
+      if (version.placement->holders(extent).contains(id) || (!cached.on_disk.empty() && cached.on_disk[extent])) {
         site.totals.disk_reads += cached.weight;
         const Duration reading = time_for(cached.weight * kBlobBytes, site.options_.disk_bytes_per_s);
         const Time read_at = disks.at(mix64(extent + id) % disks.size()).take(current->clock, reading);
@@ -225,6 +229,40 @@ struct SimSite::Node : node::Extents {
       }
     }
     if (!lenders.of.empty()) borrow(demand, cached, std::move(lenders));
+  }
+
+  // COPIES=1: the node already has its column of the scan on its disks. COPIES=2: it now begins to fetch that.
+  void begin_copies(const ops::OpenVersion& version, Cached& cached) {
+    cached.on_disk.assign(cached.resident.size(), TRIAL(COPIES, 0) == 1);
+    if (TRIAL(COPIES, 0) == 1) return;
+    const geometry::Grid grid = geometry::grid_of(version.record.shape(), 0);
+    const std::uint32_t step = site.coarseness_of(version);
+    const std::size_t teams = count_teams(site.options_.nodes);
+    for (std::uint32_t z = 0; z < grid.counts[2]; z += step)
+      for (std::uint32_t y = 0; y < grid.counts[1]; y += step)
+        for (std::uint32_t x = 0; x < grid.counts[0]; x += step) {
+          const std::uint32_t lot = ops::lattice_lot({x / step, y / step, z / step}, step == 1 ? 8000 : 0) + static_cast<std::uint32_t>(version.record.nonce);
+          if (std::uint64_t{lot} * (site.options_.nodes / teams) >> 32 == id / teams) cached.to_copy.push_back(grid.id({x, y, z}));
+        }
+    std::ranges::sort(cached.to_copy, {}, [](ExtentId extent) { return mix64(extent); });
+    copy_next(version, cached);
+  }
+  // A copy comes from its holder or its relay, and only over a link that is idle. Disks and threads are free.
+  void copy_next(const ops::OpenVersion& version, Cached& cached) {
+    if (cached.to_copy.empty()) return;
+    const ExtentId extent = cached.to_copy.back();
+    const NodeId holder = version.placement->holders(extent)[mix64(extent + 1) % 2];
+    const NodeId teams = count_teams(site.options_.nodes);
+    SimQueue& link = site.nodes_[holder % teams == id % teams ? holder : (id / teams * teams) + (holder % teams)]->link();
+    Time next = site.now_ + 1ms;
+    if (link.free_at <= site.now_) {
+      const std::size_t bytes = cached.weight * kBlobBytes;
+      link.take(site.now_, site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
+      next = site.now_ + time_for(bytes, TRIAL(RATE, 100e6));
+      cached.on_disk[extent] = true;
+      cached.to_copy.pop_back();
+    }
+    site.at(next, [this, &version, &cached] { copy_next(version, cached); });
   }
 
   void borrow(const node::Demand& demand, Cached& cached, ops::Lenders lenders) {
