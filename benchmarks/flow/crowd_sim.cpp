@@ -64,7 +64,9 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
   const Duration end = options.length;
   std::vector<SimSite::Totals> totals;
   for (Duration at = 0s; at <= end; at += kSample) {
+    for (int k = 4; k >= 0 && by_time && at > from; --k) site.run_until(at - (k * 50ms)), site.debug();
     site.run_until(at);
+    if (by_time && at == from) site.debug();
     totals.push_back(site.totals);
     if (at == from + kFaultAfter) inflict(site, options.nodes, fault);
   }

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/result.h"
+#include "base/trial.h"
 
 namespace microtome::flow {
 namespace {
@@ -47,12 +48,14 @@ double break_even(const Job& job) {
 }  // namespace
 
 Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped,
-           std::span<const ExtentId> extents, std::span<const Token> tokens)
-    : salt_(salt), striped_(striped), team_(std::move(team)) {
+           std::span<const ExtentId> extents, std::span<const Token> tokens, const Sharing* sharing, float level)
+    : salt_(salt), striped_(striped), spills_(sharing != nullptr), team_(std::move(team)) {
   MT_CHECK(!team_.empty() && team_.size() < kNoSeat && extents.size() == tokens.size());
+  std::size_t dealt = 0;
   for (std::size_t index = 0; index < extents.size(); ++index) {
-    if (tokens[index].cube) continue;
     const Holders& holders = tokens[index].holders;
+    if (tokens[index].cube || (sharing != nullptr && sharing->keeps(extents[index], holders))) continue;
+    ++dealt;
     const std::uint64_t key = key_of(holders);
     ++piles_.try_emplace(key, key, holders).first->second.lots[lot_of(extents[index], holders)].extents;
   }
@@ -60,7 +63,7 @@ Deal::Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool 
   for (auto& [key, pile] : piles_) piles.push_back(&pile);
   std::ranges::sort(piles, {}, &Pile::key);
   choose_lenders(piles);
-  share_room(std::ranges::count_if(tokens, [](const Token& token) { return !token.cube; }), teams);
+  sharing != nullptr ? leave_room(*sharing, level, dealt, teams) : share_room(dealt, teams);
 
   for (Pile* pile : piles) {
     for (const NodeId holder : pile->holders) {
@@ -128,6 +131,22 @@ void Deal::share_room(std::size_t extents, std::size_t teams) {
   for (const float part : lent) room_.push_back(full_room * (1 - (granted * spared(part))));
 }
 
+void Deal::leave_room(const Sharing& sharing, float level, std::size_t extents, std::size_t teams) {
+  std::vector<float> loads;
+  for (const Peer* peer : team_) loads.push_back(sharing.load_of(peer->id));
+  for (const auto& [key, pile] : piles_) {
+    for (const Lot& lot : pile.lots) {
+      if (const Seat seat = seat_of(pile.holders[lot.lender]); seat != kNoSeat && lot.extents > 0)
+        loads[seat] += static_cast<float>(TRIAL(LENDSEAT, 0.3) * lot.extents);
+    }
+  }
+  for (float total = -1; total < kMaxLoad * static_cast<float>(extents); level *= 1.05F) {
+    room_.clear();
+    total = 0;
+    for (const float load : loads) total += room_.emplace_back(std::max(level - load, 0.0F) * static_cast<float>(teams));
+  }
+}
+
 std::size_t Deal::lots_for(std::size_t holders) const {
   return striped_ ? 1 + (kStripes * (holders - 1)) : kLotsOfCopy * holders;
 }
@@ -166,7 +185,9 @@ Deal::Seat Deal::seat_of(NodeId node) const {
 // over which, so a whole copy is dealt in quarters.
 Deal::Seat Deal::hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const {
   std::uint64_t hash = mix64(salt_ + holders[0]) + holders[lender_of_lot(lot)];
-  if (!striped_) hash = mix64(hash) + (lot % kLotsOfCopy / 2);
+  if (spills_ && TRIAL(GROUP, 1) == 1) hash = key_of(holders);
+  else if (spills_ && TRIAL(GROUP, 1) == 2) hash = key_of(holders) + lender_of_lot(lot);
+  else if (!striped_) hash = mix64(hash) + (lot % kLotsOfCopy / 2);
   for (std::size_t tried = 0; tried < kHashedTries + team_.size(); ++tried) {
     hash = tried < kHashedTries ? mix64(hash) : hash + 1;
     if (const auto seat = static_cast<Seat>(hash % team_.size()); has_room(seat, extents)) return seat;
@@ -222,6 +243,23 @@ std::size_t Spread::teams_for(std::size_t extents) const {
   return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
 }
 
+std::size_t Spread::teams_of(const Job& job) const {
+  const std::size_t teams = teams_for(job.stats.extents);
+  if (job.striped || !is_steerable(job) || TRIAL(SPILL, 1) == 0) return teams;
+  return std::max<std::size_t>(teams * TRIAL(TEAMS, 2) / 4, 1);
+}
+
+std::optional<float> Spread::room_for(const Job& job, Time now) {
+  if (!may_spread(job) || job.stats.extents == 0) return {};
+  const double even = TRIAL(CAP, 1.5) * job.stats.extents / static_cast<double>(members_.size());
+  if (is_hot(job, now)) return even;
+  const double asks = 15.0 * job.audience * TRIAL(BELIEVE, 1);
+  if (asks < kLeastCrowd) return is_shared(job, now) ? std::optional(INFINITY) : std::nullopt;
+  if (asks >= kAtOnce * static_cast<double>(teams_of(job)) * break_even(job)) return even;
+  if (asks < kLeastClass) return {};
+  return std::max(even, TRIAL(BEAR, 1.5) * kBearableBytesPerS / asks / static_cast<double>(job.answer_cost));
+}
+
 std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents, Duration waited,
                                    Time now) const {
   if (!may_spread(job)) return 0;
@@ -265,7 +303,7 @@ bool Spread::is_shared(const Job& job, Time now) const {
 void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now) {
   const auto found = hot_.find(job.order.nonce);
   if (found == hot_.end()) return;
-  const auto teams = static_cast<double>(teams_for(job.stats.extents));
+  const auto teams = static_cast<double>(teams_of(job));
   const double paybacks = is_steerable(job) ? kAtOnceInTeam / kHysteresis : 1;
   const bool crowded = popularity >= std::max(paybacks * break_even(job), kLeastCrowd / kHysteresis / teams);
   const double part = static_cast<double>(extents) / job.stats.extents;
@@ -281,17 +319,17 @@ bool Spread::is_hot(const Job& job, Time now) {
 }
 
 std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                   std::span<const Token> tokens) {
+                                   std::span<const Token> tokens, const Sharing* sharing, float room) {
   // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
   // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
-  const std::size_t teams = teams_for(job.stats.extents);
+  const std::size_t teams = teams_of(job);
   const std::size_t stride = job.order.caller ? 1 : teams_for(kMaxTeam * kLeastExtentsEach);
   std::vector<Peer*> team;
   for (std::size_t at = (seed_ + (id * stride)) % teams; at < members_.size(); at += teams) {
     Peer& peer = *team.emplace_back(&peers_[members_[at]]);
     peer.bystander |= !std::ranges::binary_search(job.nodes(), peer.id);
   }
-  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, job.striped, extents, tokens);
+  return std::make_unique<Deal>(job.order.nonce, std::move(team), teams, job.striped, extents, tokens, sharing, room * TRIAL(SEAT, 0.85));
 }
 
 }  // namespace microtome::flow

@@ -11,6 +11,7 @@
 
 #include "flow/job.h"
 #include "flow/peers.h"
+#include "flow/sharing.h"
 #include "flow/token.h"
 
 namespace microtome::flow {
@@ -21,7 +22,7 @@ namespace microtome::flow {
 class Deal {
  public:
   Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped,
-       std::span<const ExtentId> extents, std::span<const Token> tokens);
+       std::span<const ExtentId> extents, std::span<const Token> tokens, const Sharing* sharing = nullptr, float level = 0);
 
   // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
   [[nodiscard]] Place lender_of(ExtentId extent, const Holders& holders) const;
@@ -58,10 +59,12 @@ class Deal {
   [[nodiscard]] Seat dealt_seat(const Holders& holders, std::size_t lot) const;
   void choose_lenders(std::span<Pile* const> piles);
   void share_room(std::size_t extents, std::size_t teams);
+  void leave_room(const Sharing& sharing, float level, std::size_t extents, std::size_t teams);
   void give(Lot& lot, Seat seat);
 
   std::uint64_t salt_;
   bool striped_;
+  bool spills_ = false;
   std::vector<Peer*> team_;  // In rising order.
   std::vector<float> room_;  // In extents, for each seat.
   boost::unordered_flat_map<std::uint64_t, Pile> piles_;
@@ -94,9 +97,13 @@ class Spread {
   [[nodiscard]] bool is_hot(const Job& job, Time now);
   // For a job whose version is. Its cubes are left out.
   [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                           std::span<const Token> tokens);
+                                           std::span<const Token> tokens, const Sharing* sharing, float room);
+  // How many of the job's extents one node may cut for its whole crowd. None if it has no crowd.
+  [[nodiscard]] std::optional<float> room_for(const Job& job, Time now);
+  [[nodiscard]] std::uint64_t seed() const { return seed_; }
 
  private:
+  [[nodiscard]] std::size_t teams_of(const Job& job) const;
   struct Heat {
     // In jobs. It rises while nodes see a crowd and falls while they do not. At 0 the version cools.
     double credit = 0;

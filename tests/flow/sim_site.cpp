@@ -326,6 +326,8 @@ struct SimSite::Node : node::Extents {
   SimQueue outbound;
   SimQueue lobby;
   std::size_t borrowed = 0;
+  double lent_ms = 0;
+  int sent = 0;
   bool stopped = false;
   bool dead = false;
 };
@@ -392,6 +394,8 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
     const Time sent_at = node.link().take(
         thread.clock, site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
     ++site.totals.messages;
+    ++node.sent;
+    if (caller.node) node.lent_ms += to_ms(site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
     site.at(sent_at, [this, bytes, copy = std::move(copy)]() mutable {
       const bool was_full = backlog() > 0;
       queued_bytes -= bytes;
@@ -705,6 +709,25 @@ void SimSite::ask(const bench::Request& request) {
   viewer.caller.gather.start(
       std::make_unique<SliceJob>(*this, viewer, replaced ? scan.successor : scan.version, request));
   viewer.caller.pump();
+}
+
+void SimSite::debug() {
+  static std::vector<Duration> before(1000);
+  static Time last = kStart;
+  std::vector<std::tuple<int, int, NodeId, int, int, int, int>> rows;
+  for (const auto& node : nodes_) {
+    const int use = 100 * to_ms(node->outbound.busy - std::exchange(before[node->id], node->outbound.busy)) / to_ms(now_ - last + 1us);
+    rows.emplace_back(use, std::max(0.0, to_ms(node->outbound.free_at - now_)), node->id, std::exchange(node->lent_ms, 0), std::exchange(node->sent, 0), to_ms(node->loans.inbound.free_at - now_) > 0 ? to_ms(node->loans.inbound.free_at - now_) : 0, 0);
+  }
+  last = now_;
+  std::ranges::sort(rows, std::greater());
+  int sum = 0;
+  for (auto& row : rows) sum += std::get<0>(row);
+  fmt::print("{:.0f} ms: mean {} p50 {} p90 {} top", to_ms(now_ - kStart), sum / rows.size(), std::get<0>(rows[rows.size() / 2]), std::get<0>(rows[rows.size() / 10]));
+  for (int k = 0; k < 5; ++k) fmt::print(" | n{} {}% q{} lent{} m{}", std::get<2>(rows[k]), std::get<0>(rows[k]), std::get<1>(rows[k]), std::get<3>(rows[k]), std::get<4>(rows[k]));
+  int in = 0, q = 0;
+  for (auto& row : rows) in = std::max(in, std::get<5>(row)), q = std::max(q, std::get<1>(row));
+  fmt::print(" ; maxq {} in {} loans {}\n", q, in, totals.borrowed);
 }
 
 void SimSite::freeze(NodeId id) { nodes_[id]->stopped = true; }

@@ -85,6 +85,7 @@ class SimSite {
 
   void run_until(Duration time);
 
+  void debug();
   void kill(NodeId id);
   void freeze(NodeId id);
   void clear_caches();
