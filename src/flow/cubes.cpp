@@ -14,7 +14,7 @@ bool Gather::takes_cubes(NodeId node) {
 
 // Whether the cube can be asked for as one. On a slow link it would be too large a step of the window.
 bool Gather::stays_whole(const Run& run, const Token& token) {
-  if (token.ragged || 2 * token.size * run.job->answer_cost > window_.size()) return false;
+  if (token.ragged || run.deal || 2 * token.size * run.job->answer_cost > window_.size()) return false;
   const std::optional<Source> source = choose_holder(run, token);
   if (!source || !takes_cubes(source->node)) return false;
   return !token.striped || (source->place == 0 && !would_leave(token, peers_[source->node], 1));

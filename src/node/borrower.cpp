@@ -61,12 +61,13 @@ void Borrower::take(const Demand& demand, store::Reads& reads, wire::Loop& loop)
   const bool borrows = demand.may_borrow && connect(now);
   const auto is_member = [&](NodeId node) { return std::ranges::binary_search(members_, node); };
   for (const ExtentId extent : std::exchange(reads.extents, {})) {
-    const Holders& holders = named.of.at(extent);
+    auto [holders, relay] = named.of.at(extent);
+    if (relay == neighbours_.self || !is_member(relay)) relay = kAnyNode;
     if (holders.contains(neighbours_.self)) {
       reads.extents.push_back(extent);
     } else if (borrows && std::ranges::all_of(holders, is_member) &&
                leases_.grant({demand.version, extent, demand.type}, now)) {
-      lenders.of.emplace(extent, holders);
+      lenders.of.emplace(extent, ops::Lenders::Way{holders, relay});
     } else {
       declined.push_back({extent, store::Outcome::late});
     }

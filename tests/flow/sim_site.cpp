@@ -9,6 +9,7 @@
 #include "geometry/piece.h"
 #include "node/popularity.h"
 #include "node/tile_session.h"
+#include "ops/lattice.h"
 #include "ops/loan.h"
 
 namespace microtome::flow {
@@ -219,7 +220,8 @@ struct SimSite::Node : node::Extents {
         const Time read_at = disks.at(mix64(extent + id) % disks.size()).take(current->clock, reading);
         end_load(read_at + kDiskLatency, *current, cached, extent, demand.version);
       } else if (demand.may_borrow) {
-        lenders.of.emplace(extent, demand.lenders->of.at(extent));
+        NodeId& relay = lenders.of.emplace(extent, demand.lenders->of.at(extent)).first->second.relay;
+        if (relay == id) relay = kAnyNode;
       } else {
         end_load(current->clock, *current, cached, extent, std::nullopt);
       }
@@ -542,6 +544,11 @@ class SimSite::SliceJob : public ops::VersionJob {
     }
     return routes;
   }
+  [[nodiscard]] std::uint32_t lot_of(ExtentId extent) const override {
+    Dims cell = grid_.cell(extent);
+    for (std::uint32_t& at : cell) at /= coarseness_;
+    return ops::lattice_lot(cell, stats.extents);
+  }
   std::vector<ExtentId> extents_of(ExtentId cube) override {
     std::vector<ExtentId> owed = cubes_->at(cube);
     std::erase_if(owed, [&](ExtentId extent) { return merged_[place_of(extent)]; });
@@ -599,6 +606,8 @@ class SimSite::SliceJob : public ops::VersionJob {
   const SliceRequest plane_;
   const std::size_t line_;
   const VersionId id_ = version()->record.id();
+  const geometry::Grid grid_ = geometry::grid_of(version()->record.shape(), 0);
+  const std::uint32_t coarseness_ = site_.coarseness_of(*version());
   std::vector<ExtentId> listed_;  // In rising order.
   std::vector<bool> merged_;      // One for each of those.
   std::shared_ptr<const Cubes> cubes_;
@@ -703,6 +712,7 @@ void SimSite::run_until(Duration time) {
 void SimSite::ask(const bench::Request& request) {
   outcomes.push_back({now_ - kStart, in_crowd(request.viewer)});
   if (in_crowd(request.viewer) && request.scan == crowd_scan_) crowd_plane_ = request.plane;
+  if (std::getenv("MT_MOVES") && request.viewer == 0) fmt::print("{} {} {}\n", request.t_ms, request.motion, request.plane.origin[0]);
   Viewer& viewer = *viewers_[request.viewer];
   const Scan& scan = scans_.at(request.scan);
   const bool replaced = scan.successor && now_ >= scan.replaced_at + viewer.hears_after;
