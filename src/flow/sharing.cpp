@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/trial.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -28,7 +30,7 @@ Sharing::Sharing(std::span<const Token> tokens) {
   }
   // Each pile in turn moves work from its fullest holder to its emptiest.
   const auto load = [&](NodeId node) { return loads.at(node); };
-  for (int round = 0; round < kRounds; ++round) {
+  for (int round = 0; round < TRIAL(ROUNDS, kRounds); ++round) {
     for (auto& [key, pile] : piles_) {
       const auto [to, from] = std::ranges::minmax(pile.holders, {}, load);
       float& odds = pile.odds[pile.holders.index_of(from)];

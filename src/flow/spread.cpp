@@ -9,12 +9,7 @@
 namespace microtome::flow {
 namespace {
 
-// In a cluster of so few nodes, the holders of one unit are nearly all of them, and steering is enough.
-constexpr std::size_t kFewMembers = 8;
-// A larger team costs each job more messages, and more teams cost the holders more loans. A slice of a huge
-// scan asks about as many holders.
-constexpr std::size_t kMaxTeam = 64;
-#define kLeastExtentsEach static_cast<std::size_t>(TRIAL(EACH, 12))  // With fewer, a deal is not even.
+constexpr std::size_t kManyHolders = 64;
 
 // A crowd that wants less from one holder is left there, unless the client already waits. In credit.
 constexpr double kBearableBytesPerS = 128e6;
@@ -50,22 +45,18 @@ bool Spread::may_spread(const Job& job) const {
 
 // Where steering has many holders to use, a jump's loans do more harm than good unless they pay at once.
 bool Spread::is_steerable(const Job& job) const {
-  return job.nodes().size() > std::min(members_.size() / 2, kMaxTeam);
+  return job.nodes().size() > std::min(members_.size() / 2, kManyHolders);
 }
 
-// A power of two, so that jobs of about one size agree on it.
-std::size_t Spread::teams_for(std::size_t extents) const {
-  const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, kMaxTeam);
-  return std::min(std::bit_ceil(divide_up(members_.size(), largest)), std::bit_floor(members_.size()));
-}
+std::size_t Spread::teams_for(std::size_t extents) const { return count_teams(members_.size(), extents); }
 
 std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size_t extents, Duration waited,
                                    Time now) const {
   if (!may_spread(job)) return 0;
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job.stats.extents);
-  if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
-  const double paybacks = is_steerable(job) ? std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
+  if (TRIAL(SMALL, 2) * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
+  const double paybacks = is_steerable(job) ? TRIAL(DECLINE, 1) * std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
                                             : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
@@ -132,8 +123,8 @@ std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id) {
   // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
   // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
   const std::size_t teams = teams_for(job.stats.extents);
-  const std::size_t stride = job.order.caller ? 1 : teams_for(kMaxTeam * kLeastExtentsEach);
-  return std::make_unique<Deal>(peers_, members_, members_.size() / teams, seed_ + (id * stride % teams), job.order.nonce);
+  const std::size_t stride = job.order.caller ? 1 : count_teams(members_.size());
+  return std::make_unique<Deal>(peers_, members_, teams, seed_ + (id * stride % teams), job.order.nonce);
 }
 
 }  // namespace microtome::flow

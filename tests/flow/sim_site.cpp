@@ -100,9 +100,7 @@ struct SimSite::Caller : Port {
         node(home),
         outboxes(owner.options_.nodes),
         connections(owner.options_.nodes) {
-    std::vector<NodeId> members(site.options_.nodes);
-    std::iota(members.begin(), members.end(), 0);
-    gather.set_members(members);
+    gather.set_members(site.members());
   }
 
   Bytes& outbox(NodeId id) override {
@@ -317,6 +315,7 @@ struct SimSite::Node : node::Extents {
   Thread* current = nullptr;
   Session* session = nullptr;  // The one that takes its turn.
   Caller loans;
+  const std::vector<NodeId> connected = usual_lenders(site.members(), id);
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {"cubes", [](ByteView parameters) { return running->piece_leaf(parameters); }},
@@ -342,6 +341,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
         thread(to.threads[site.random_.below(to.threads.size())]),
         session(std::make_shared<node::TileSession>(*this, wire::Principal{}, to, to.operations)) {
     if (caller.node == nullptr && site.options_.viewers_connected) return;
+    if (caller.node != nullptr && site.options_.nodes_connected && std::ranges::binary_search(caller.node->connected, node.id)) return;
     site.totals.handshakes += caller.node != nullptr ? 1 : 0;
     // Key exchanges run on two threads, which get a third of their time while the node is busy cutting.
     const Duration work = site.options_.handshake;
@@ -626,6 +626,12 @@ SimHost SimSite::draw_host(SimHost::Theft theft) {
   if (options_.slow_machines > 0)
     return SimHost::shifting(hosts_.next(), {theft.median * options_.slow_machines, theft.most});
   return SimHost::even(std::min(options_.stolen * hosts_.spread(4), 0.4), options_.pause);
+}
+
+std::vector<NodeId> SimSite::members() const {
+  std::vector<NodeId> all(options_.nodes);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
 bool SimSite::in_crowd(std::uint32_t viewer) const {
