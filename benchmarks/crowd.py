@@ -63,7 +63,7 @@ def write_scenario(args: argparse.Namespace, folder: Path) -> float:
         # Every third scan has the same shape.
         number = int(request["scan"].removeprefix("scan-"))
         request["scan"] = f"scan-{(number + 3 * (request['viewer'] // 4)) % args.scans}"
-    crowded = generate("--variant", "crowd", "--step", args.step)
+    crowded = generate("--variant", args.variant, "--step", args.step)
     start_ms = float(json.loads((folder / "scenario.json").read_text())["events"][0]["t_ms"])
 
     def follows(request: dict[str, Any]) -> bool:
@@ -115,6 +115,7 @@ def main() -> None:
     parser.add_argument("--scans", type=int, default=9, choices=range(3, 97, 3))
     parser.add_argument("--mbit", type=float, default=100, help="Each node's link; 0 is unlimited")
     parser.add_argument("--step", type=float, default=1, help="The crowd's voxels a pixel")
+    parser.add_argument("--variant", choices=("crowd", "class", "classes"), default="crowd")
     parser.add_argument("--seconds", type=float, default=16)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--crowd", action=argparse.BooleanOptionalAction, default=True)

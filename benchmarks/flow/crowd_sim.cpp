@@ -88,7 +88,7 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
 
 int main(int argc, char** argv) {
   using namespace microtome;
-  flow::SiteOptions options{.supersedes = true};
+  flow::SiteOptions options{.by_cubes = true, .supersedes = true};
   std::string fault;
   bool by_time = false;
   int handshake_us = 3000;
@@ -122,6 +122,9 @@ int main(int argc, char** argv) {
   app.add_option("--link", options.node_bytes_per_s, "A node's, in bytes a second");
   app.add_option("--disk", options.disk_bytes_per_s, "In bytes a second");
   app.add_option("--coarseness", options.coarseness);
+  app.add_flag("--declared", options.declared, "The crowd says how large it is");
+  app.add_flag("--classes", options.classes, "It is four classes, with latecomers");
+  app.add_flag("!--by-extents", options.by_cubes, "Viewers name no cubes");
   app.add_flag("--ct", options.crowd_on_ct, "The crowd is on a magnified CT");
   app.add_option("--ct-step", options.ct_step, "Voxels a pixel");
   app.add_option("--cut-cost", options.crowd_cut_cost, "Of the crowd's slices, over that of others");

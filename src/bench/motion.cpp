@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <numbers>
+#include <ranges>
 
 namespace microtome::bench {
 namespace {
@@ -14,6 +15,7 @@ constexpr double kFrameMs = 1000.0 / 15;
 constexpr double kRestFrames = 8;
 constexpr double kCrowdJumpsEveryMs = 3000;
 constexpr double kCrowdSpreadVoxels = 10;
+constexpr double kLatestMs = 5000;
 
 struct Habits {
   const char* name;
@@ -85,7 +87,7 @@ class Person {
     const double jump_ms = now_ms - std::fmod(now_ms - crowd->start_ms, kCrowdJumpsEveryMs);
     if (jump_ms <= before_ms + 1e-6) return;
     now_ms = jump_ms;
-    jump(0);
+    jump(crowd->scan % scans_.size());
   }
 
   std::size_t popular_scan() {
@@ -168,9 +170,14 @@ class Person {
 };
 
 // Each member repeats the leader's requests, a fixed part of a frame later and a few voxels aside.
-void follow_leader(const Crowd& crowd, const std::vector<Request>& leader, const Audience& audience,
-                   Random& random, std::vector<Request>& trace) {
+void follow_leader(const Crowd& crowd, std::vector<Request> leader, const Audience& audience, Random& random,
+                   std::vector<Request>& trace) {
   std::erase_if(trace, [&](const Request& request) { return crowd.has(request.viewer, request.t_ms); });
+  for (Request& request : leader) {
+    const auto present = [&](std::uint32_t viewer) { return crowd.has(viewer, request.t_ms); };
+    if (crowd.declared)
+      request.audience = std::ranges::count_if(std::views::iota(0U, audience.viewers), present);
+  }
   for (std::uint32_t viewer = 0; viewer < audience.viewers; ++viewer) {
     const double lag_ms = std::floor(random.between(0, kFrameMs));
     Vec3 aside{};
@@ -187,6 +194,26 @@ void follow_leader(const Crowd& crowd, const std::vector<Request>& leader, const
 }
 
 }  // namespace
+
+bool Crowd::has(std::uint32_t viewer, double t_ms) const {
+  const std::uint32_t rank = viewer - (viewer / 4);
+  if (viewer % 4 == 3 || rank < first || rank - first >= size) return false;
+  const std::uint32_t behind = size - 1 - (rank - first);
+  const double late_ms = behind < latecomers ? kLatestMs * (latecomers - behind) / latecomers : 0;
+  return t_ms >= start_ms + late_ms && t_ms < end_ms;
+}
+
+std::vector<Crowd> classes_of(Crowd crowd, std::uint32_t viewers) {
+  std::vector<Crowd> classes;
+  for (const std::uint32_t of_400 : {100, 190, 260, 300}) {
+    crowd.size = (((viewers * of_400) + 399) / 400) - crowd.first;
+    crowd.latecomers = crowd.size / 5;
+    classes.push_back(crowd);
+    crowd.first += crowd.size;
+    ++crowd.scan;
+  }
+  return classes;
+}
 
 std::vector<std::string> habit_names() {
   std::vector<std::string> names(kHabits.size());
@@ -208,8 +235,8 @@ std::vector<Request> make_trace(const Audience& audience, const std::vector<Phan
   for (const Crowd& crowd : audience.crowds) {
     if (!crowd.one_plane) continue;
     std::vector<Request> leader;
-    Person(audience, scans, 0, random.next()).play(leader);
-    follow_leader(crowd, leader, audience, random, trace);
+    Person(audience, scans, crowd.first + (crowd.first / 3), random.next()).play(leader);
+    follow_leader(crowd, std::move(leader), audience, random, trace);
   }
   std::ranges::stable_sort(trace, {}, &Request::t_ms);
   return trace;

@@ -10,16 +10,24 @@
 
 namespace microtome::bench {
 
-// A time in which three viewers in four look at the first scan, and jump at the same moments.
+// A time in which three viewers in four, or some of those, look at one scan and jump at the same moments.
 struct Crowd {
   double start_ms = 0;
   double end_ms = 0;
   bool one_plane = false;  // All keep near one person's plane. Otherwise each has a plane of their own.
+  bool declared = false;   // Their requests say how many they are, as a presenter's followers do.
+  std::size_t scan = 0;
+  // Its members, counted among those three in four.
+  std::uint32_t first = 0;
+  std::uint32_t size = UINT32_MAX;
+  std::uint32_t latecomers = 0;  // The last so many come one by one, in the first 5 s.
 
-  [[nodiscard]] bool has(std::uint32_t viewer, double t_ms) const {
-    return viewer % 4 != 3 && t_ms >= start_ms && t_ms < end_ms;
-  }
+  [[nodiscard]] bool has(std::uint32_t viewer, double t_ms) const;
 };
+
+// Four classes, each on a plane of its own scan. Of 400 viewers they have 100, 90, 70 and 40, and a fifth of
+// each comes late. All else is as in `crowd`.
+std::vector<Crowd> classes_of(Crowd crowd, std::uint32_t viewers);
 
 // Viewers who all arrive within a second of `start_ms`, and leave together.
 struct Newcomers {

@@ -53,6 +53,7 @@ Request read_request(const Json& in) {
   Request request{.t_ms = in.at("t_ms"), .viewer = in.at("viewer"), .scan = in.at("scan")};
   request.motion = in.value("motion", "");
   request.view = in.value("view", request.view);
+  request.audience = in.value("audience", request.audience);
   SliceRequest& plane = request.plane;
   plane = {.origin = in.at("origin"), .u = in.at("u"), .v = in.at("v")};
   plane.width = in.at("size").at(0);
@@ -78,6 +79,7 @@ Json write_request(const Request& request) {
            {"interp", kInterps.at(std::to_underlying(plane.interp))}};
   if (!request.motion.empty()) out["motion"] = request.motion;
   if (request.view != 0) out["view"] = request.view;
+  if (request.audience != 1) out["audience"] = request.audience;
   if (plane.fill != 0) out["fill"] = plane.fill;
   if (plane.level != 0) out["level"] = plane.level;
   if (plane.slab != SlabMode::none) {

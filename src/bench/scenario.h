@@ -87,8 +87,9 @@ struct Request {
   std::uint32_t viewer = 0;
   std::string scan;
   SliceRequest plane;
-  std::string motion;     // Optional. Slices are also scored by motion.
-  std::uint8_t view = 0;  // As in SliceOptions. A viewer behind a gateway has only one.
+  std::string motion;          // Optional. Slices are also scored by motion.
+  std::uint8_t view = 0;       // As in SliceOptions. A viewer behind a gateway has only one.
+  std::uint32_t audience = 1;  // As in SliceOptions. A viewer behind a gateway does not tell it.
 };
 
 struct Scenario {

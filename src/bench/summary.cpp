@@ -61,7 +61,7 @@ void add_latencies(const Scenario& scenario, const History& history, Json& out) 
     };
     Json& row = out["after"].emplace_back(of_others(during));
     row.update({{"event", name}, {"t_ms", t_ms}});
-    if (name != "hot-scan" && name != "crowd") continue;
+    if (name != "hot-scan" && name != "crowd" && name != "class" && name != "classes") continue;
     row["crowd"] =
         of_others([&](const Request& request) { return during(request) && request.viewer % 4 != 3; });
     row["rest"] =

@@ -60,9 +60,15 @@ void slow_disk(Turn& turn, double speed) {
   turn.undo({.action = Action::slow_disk, .node = turn.node, .disk = disk});
 }
 
-void crowd(Turn& turn, bool one_plane) {
+Crowd& crowd(Turn& turn, bool one_plane) {
   turn.begin({.action = Action::mark});
-  turn.audience.crowds.push_back({turn.start_ms, turn.undo_ms(), one_plane});
+  return turn.audience.crowds.emplace_back(turn.start_ms, turn.undo_ms(), one_plane);
+}
+
+void classes(Turn& turn) {
+  turn.begin({.action = Action::mark});
+  const Crowd all{.start_ms = turn.start_ms, .end_ms = turn.undo_ms(), .one_plane = true, .declared = true};
+  std::ranges::copy(classes_of(all, turn.audience.viewers), std::back_inserter(turn.audience.crowds));
 }
 
 // One viewer in ten: stalled and slow in turn.
@@ -174,11 +180,13 @@ struct Variant {
   void (*add)(Turn&);
 };
 
-constexpr std::array<Variant, 20> kVariants{{
+constexpr std::array<Variant, 22> kVariants{{
     {"slow-disk", [](Turn& turn) { slow_disk(turn, 0.2); }},
     {"very-slow-disk", [](Turn& turn) { slow_disk(turn, 0.02); }},
     {"hot-scan", [](Turn& turn) { crowd(turn, false); }},
     {"crowd", [](Turn& turn) { crowd(turn, true); }},
+    {"class", [](Turn& turn) { crowd(turn, true).declared = true; }},
+    {"classes", classes},
     {"stalled-viewers", stalled_viewers},
     {"gigabit-viewer", gigabit_viewer},
     {"kill", kill},

@@ -106,7 +106,8 @@ void Viewers::send_requests(std::uint32_t id, const Timeline& timeline) {
     } else if (viewer.relay) {
       viewer.relay->slice_async(request.scan, request.plane, done);
     } else {
-      viewer.client->slice_async(request.scan, request.plane, {.supersede = true, .view = request.view},
+      viewer.client->slice_async(request.scan, request.plane,
+                                 {.supersede = true, .view = request.view, .audience = request.audience},
                                  done);
     }
   }

@@ -75,6 +75,24 @@ TEST(Generate, ACrowdOnOnePlaneKeepsNearItAndJumpsTogether) {
   }
 }
 
+TEST(Generate, EachClassHasItsOwnScanAndSaysHowManyHaveCome) {
+  const Scenario scenario = generate({.scenario = "full", .variants = {"classes"}, .seconds = 22}).value();
+  std::map<std::string, std::set<std::uint32_t>> members;
+  std::map<std::string, std::set<std::uint32_t>> told;
+  for (const Request& request : scenario.trace) {
+    if (request.audience == 1) continue;
+    members[request.scan].insert(request.viewer);
+    told[request.scan].insert(request.audience);
+  }
+  std::multiset<std::size_t> sizes;
+  for (const auto& [scan, viewers] : members) {
+    sizes.insert(viewers.size());
+    EXPECT_EQ(*told[scan].begin(), viewers.size() * 4 / 5);
+    EXPECT_EQ(*told[scan].rbegin(), viewers.size());
+  }
+  EXPECT_EQ(sizes, (std::multiset<std::size_t>{40, 70, 90, 100}));
+}
+
 TEST(Generate, QuarterHasTheScansOfFull) {
   const auto scans = [](const char* name) {
     return generate({.scenario = name, .viewers = 1}).value().scans;

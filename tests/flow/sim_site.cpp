@@ -2,9 +2,11 @@
 
 #include <numeric>
 
+#include "base/cube_name.h"
 #include "catalog/fill.h"
 #include "client/motion.h"
 #include "flow/lag.h"
+#include "geometry/piece.h"
 #include "node/popularity.h"
 #include "node/tile_session.h"
 #include "ops/loan.h"
@@ -17,6 +19,7 @@ using wire::Kind;
 // As measured for peak slices of the phantom, with TLS.
 constexpr double kCutNsPerPixel = 5.5;
 constexpr double kWireBytesPerPixel = 0.87;
+constexpr double kPieceCost = 0.65;      // Of cutting the same pixels as tiles.
 constexpr Duration kReceiveTime = 20us;  // For each message, on a node.
 constexpr Duration kSendTime = 30us;
 constexpr Duration kCodingTime = 25us;  // To code or decode a blob.
@@ -28,6 +31,7 @@ constexpr std::size_t kSocketBytes = 512 * kKiB;
 struct Tile {
   std::uint32_t pixels = 0;
   std::uint32_t cut_ns = 0;
+  std::uint64_t line = 0;  // Of the trace. A node finds the slice's cubes by it.
 };
 
 Duration time_for(std::size_t amount, double per_s) {
@@ -48,6 +52,33 @@ std::uint32_t mark_of(const geometry::ExtentView& extent) {
 }
 
 }  // namespace
+
+// A piece lists the marks of its extents. A slice that has ended has no extents left.
+class SimSite::PieceLeaf : public ops::CubeLeaf {
+ public:
+  using Charge = std::function<geometry::Work(std::size_t extents)>;
+
+  PieceLeaf(std::shared_ptr<const Cubes> cubes, Charge charge)
+      : cubes_(std::move(cubes)), charge_(std::move(charge)) {}
+
+  [[nodiscard]] Result<std::vector<ExtentId>> extents_of(ExtentId cube) const override {
+    return cubes_ ? cubes_->at(named_.emplace_back(cube)) : std::vector<ExtentId>();
+  }
+  [[nodiscard]] ExtentId cube_of(ExtentId extent) const override {
+    return *std::ranges::find_if(
+        named_, [&](ExtentId cube) { return std::ranges::binary_search(cubes_->at(cube), extent); });
+  }
+  Result<geometry::Work> cut(ExtentId /*cube*/, std::span<const geometry::ExtentView> extents,
+                             std::span<const ExtentId> /*all*/, Bytes& out) const override {
+    for (const geometry::ExtentView& extent : extents) out.put(std::array{extent.id, mark_of(extent)});
+    return charge_(extents.size());
+  }
+
+ private:
+  const std::shared_ptr<const Cubes> cubes_;
+  const Charge charge_;
+  mutable std::vector<ExtentId> named_;
+};
 
 // A node's network thread. It reads its sockets between turns.
 struct SimSite::Thread {
@@ -243,11 +274,24 @@ struct SimSite::Node : node::Extents {
     return {.work = work, .on_voxels = run};
   }
   Result<ops::Leaf> slice_leaf(ByteView parameters) {
-    const auto [pixels, cut_ns] = ByteReader(parameters).get<Tile>();
+    const auto [pixels, cut_ns, line] = ByteReader(parameters).get<Tile>();
     return leaf(pixels, cut_ns * 1ns, static_cast<std::size_t>(pixels * kWireBytesPerPixel),
                 [](const geometry::ExtentView& extent, Bytes& out) {
                   out.put(std::array<std::uint32_t, 3>{extent.id, sizeof(std::uint32_t), mark_of(extent)});
                 });
+  }
+  Result<ops::Leaf> piece_leaf(ByteView parameters) {
+    const auto tile = ByteReader(parameters).get<Tile>();
+    const auto charge = [this, tile](std::size_t extents) {
+      current->clock += std::lround(kPieceCost * static_cast<double>(extents * tile.cut_ns)) * 1ns;
+      session->unsent_bytes +=
+          static_cast<std::size_t>(kWireBytesPerPixel * static_cast<double>(extents * tile.pixels));
+      return geometry::Work{extents * tile.pixels};
+    };
+    const auto cubes = site.cubes_.find(tile.line);
+    return ops::Leaf{.work = tile.pixels,
+                     .on_cubes = std::make_shared<PieceLeaf>(
+                         cubes != site.cubes_.end() ? cubes->second : nullptr, charge)};
   }
   Result<ops::Leaf> loan_leaf(ByteView parameters) {
     const VersionId version = MT_TRY(ops::LoanJob::Terms::parse(parameters)).version;
@@ -273,6 +317,7 @@ struct SimSite::Node : node::Extents {
   Caller loans;
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
+      {"cubes", [](ByteView parameters) { return running->piece_leaf(parameters); }},
       {ops::LoanJob::kName, [](ByteView parameters) { return running->loan_leaf(parameters); }}};
   node::Popularity popularity;
   MeanLag mean_lag;
@@ -432,18 +477,19 @@ struct SimSite::Viewer {
 
 class SimSite::SliceJob : public ops::VersionJob {
  public:
-  SliceJob(SimSite& site, Viewer& viewer, const ops::Version& version, const SliceRequest& plane)
+  SliceJob(SimSite& site, Viewer& viewer, const ops::Version& version, const bench::Request& request)
       : VersionJob(version, "slice", {}),
         site_(site),
         viewer_(viewer),
-        plane_(plane),
+        plane_(request.plane),
         line_(site.outcomes.size() - 1) {
-    memory_bytes = std::size_t{2} * plane.width * plane.height;
+    memory_bytes = std::size_t{2} * plane_.width * plane_.height;
     loan_cost =
         site.options_.spreads ? site.weight_of(*version) * geometry::extent_bytes(VoxelType::uint16) : 0;
     deadline = {site.now_};
     pacer = viewer.caller.pacer;
     watched = site.options_.supersedes;
+    audience = request.audience;
     viewer.newest_line = line_;
     replaced = [this] { return watched && viewer_.newest_line != line_; };
   }
@@ -475,27 +521,49 @@ class SimSite::SliceJob : public ops::VersionJob {
         std::min(answer_cost, site_.weight_of(*version()) * geometry::extent_bytes(VoxelType::uint16));
     const auto pixels = static_cast<std::uint32_t>(answer_cost / 2);
     const double cost = order.scan == site_.crowd_scan_ ? site_.options_.crowd_cut_cost : 1;
-    const Tile tile{pixels, static_cast<std::uint32_t>(pixels * kCutNsPerPixel * cost)};
+    const Tile tile{pixels, static_cast<std::uint32_t>(pixels * kCutNsPerPixel * cost), line_};
     order.parameters = text_of(std::as_bytes(std::span(&tile, 1)));
-    return extents;
+    for_cubes = {"cubes", order.parameters};
+    listed_ = extents;
+    std::ranges::sort(listed_);
+    merged_.resize(listed_.size());
+    return site_.options_.by_cubes && !striped ? name_cubes(geometry::kMaxPiecePixels / pixels) : extents;
   }
-  std::vector<ExtentId> begin(std::span<const ExtentId> listed) override {
+  [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> names) const override {
+    std::vector<ExtentId> firsts(names.size());
+    std::ranges::transform(names, firsts.begin(), first_extent);
+    std::vector<Route> routes = VersionJob::route(firsts);
+    for (std::size_t k = 0; k < names.size(); ++k) {
+      if (names_cube(names[k])) routes[k].cube_extents = cubes_->at(names[k]).size();
+    }
+    return routes;
+  }
+  std::vector<ExtentId> extents_of(ExtentId cube) override {
+    std::vector<ExtentId> owed = cubes_->at(cube);
+    std::erase_if(owed, [&](ExtentId extent) { return merged_[place_of(extent)]; });
+    return owed;
+  }
+  std::vector<ExtentId> begin(std::span<const ExtentId> /*listed*/) override {
     const std::optional<SliceRequest> next = viewer_.motion.predict(plane_, 2);
     if (!next) return {};
     std::vector<bool> is_listed(geometry::extent_count(version()->record.shape()));
-    for (const ExtentId extent : listed) is_listed[extent] = true;
+    for (const ExtentId extent : listed_) is_listed[extent] = true;
     std::vector<ExtentId> ahead = extents_of(version(), *next, site_.coarseness_of(*version()));
     std::erase_if(ahead, [&](ExtentId extent) { return is_listed[extent]; });
     return ahead;
   }
-  Result<> merge(ExtentId extent, ByteView answer) override {
-    MT_CHECK(ByteReader(answer).get<std::uint32_t>() ==
-             mark_of({extent, reinterpret_cast<const std::byte*>(&id_)}));
-    ++merged_;
+  Result<> merge(ExtentId name, ByteView answer) override {
+    for (ByteReader in(answer); !in.done();) {
+      const ExtentId extent = names_cube(name) ? in.get<ExtentId>() : name;
+      MT_CHECK(in.get<std::uint32_t>() == mark_of({extent, reinterpret_cast<const std::byte*>(&id_)}));
+      MT_CHECK(cubes_ || !merged_[place_of(extent)]);  // Only pieces may overlap.
+      merged_[place_of(extent)] = true;
+    }
     return {};
   }
   void finish(Result<> result) override {
-    MT_CHECK(!result || merged_ == stats.extents);
+    MT_CHECK(!result || std::ranges::count(merged_, false) == 0);
+    site_.cubes_.erase(line_);
     Outcome& outcome = site_.outcomes[line_];
     outcome.wait = site_.now_ - deadline.asked_at;
     outcome.nodes = stats.nodes;
@@ -503,12 +571,33 @@ class SimSite::SliceJob : public ops::VersionJob {
   }
 
  private:
+  // A unit of the placement is a cube. One with over `most` extents is parted.
+  std::vector<ExtentId> name_cubes(std::size_t most) {
+    std::vector<ExtentId> names;
+    Cubes cubes;
+    boost::unordered_flat_map<std::uint32_t, ExtentId> filling;
+    for (auto next = listed_.begin(); const Route& route : VersionJob::route(listed_)) {
+      ExtentId& name = filling[route.unit];
+      if (name == 0 || cubes[name].size() >= most) name = names.emplace_back(cube_from(*next));
+      cubes[name].push_back(*next++);
+    }
+    site_.cubes_[line_] = cubes_ = std::make_shared<const Cubes>(std::move(cubes));
+    return names;
+  }
+  [[nodiscard]] std::size_t place_of(ExtentId extent) const {
+    const auto found = std::ranges::lower_bound(listed_, extent);
+    MT_CHECK(found != listed_.end() && *found == extent);
+    return found - listed_.begin();
+  }
+
   SimSite& site_;
   Viewer& viewer_;
   const SliceRequest plane_;
   const std::size_t line_;
   const VersionId id_ = version()->record.id();
-  std::uint32_t merged_ = 0;
+  std::vector<ExtentId> listed_;  // In rising order.
+  std::vector<bool> merged_;      // One for each of those.
+  std::shared_ptr<const Cubes> cubes_;
 };
 
 SimSite::SimSite(const SiteOptions& options)
@@ -557,14 +646,20 @@ void SimSite::make_trace() {
       options_.viewers, to_ms(options_.length), {options_.width, options_.width * 4 / 5, 1}};
   trace_ = bench::make_trace(audience, huge, options_.seed);
 
-  const bench::Crowd crowd{to_ms(options_.crowd_from), to_ms(options_.crowd_until), true};
+  const bench::Crowd crowd{.start_ms = to_ms(options_.crowd_from),
+                           .end_ms = to_ms(options_.crowd_until),
+                           .one_plane = true,
+                           .declared = options_.declared,
+                           .size = options_.crowd};
+  audience.crowds = options_.classes ? bench::classes_of(crowd, options_.viewers) : std::vector{crowd};
   const auto follows = [&](const bench::Request& request) {
-    return in_crowd(request.viewer) && crowd.has(request.viewer, request.t_ms);
+    return std::ranges::any_of(
+        audience.crowds, [&](const bench::Crowd& each) { return each.has(request.viewer, request.t_ms); });
   };
-  audience.crowds = {crowd};
   if (options_.crowd_on_ct) audience.viewport.step = options_.ct_step;
   std::erase_if(trace_, follows);
-  std::ranges::copy_if(bench::make_trace(audience, {shared}, options_.seed), std::back_inserter(trace_),
+  const auto viewed = options_.classes && !options_.crowd_on_ct ? huge : std::vector{shared};
+  std::ranges::copy_if(bench::make_trace(audience, viewed, options_.seed), std::back_inserter(trace_),
                        follows);
   std::ranges::sort(trace_, {},
                     [](const bench::Request& request) { return std::pair(request.t_ms, request.viewer); });
@@ -608,7 +703,7 @@ void SimSite::ask(const bench::Request& request) {
   const Scan& scan = scans_.at(request.scan);
   const bool replaced = scan.successor && now_ >= scan.replaced_at + viewer.hears_after;
   viewer.caller.gather.start(
-      std::make_unique<SliceJob>(*this, viewer, replaced ? scan.successor : scan.version, request.plane));
+      std::make_unique<SliceJob>(*this, viewer, replaced ? scan.successor : scan.version, request));
   viewer.caller.pump();
 }
 

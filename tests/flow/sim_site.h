@@ -41,6 +41,7 @@ struct SiteOptions {
   double slow_machines = 0;
   std::size_t copies = 2;
   bool whole_cubes = true;
+  bool by_cubes = false;  // Viewers ask for whole cubes, as they do for thin slices. Otherwise as for slabs.
   bool spreads = true;
   bool supersedes = false;  // As people's viewers do. Otherwise every slice is wanted, however late.
   // One extent of a huge scan stands for the square of this many, at their cost, which makes a run quicker.
@@ -48,6 +49,8 @@ struct SiteOptions {
 
   // From `crowd_from` until `crowd_until`, so many of three viewers in four follow one plane.
   std::uint32_t crowd = UINT32_MAX;
+  bool declared = false;      // They say how many they are.
+  bool classes = false;       // They are four classes, as in the benchmark's variant.
   bool crowd_on_ct = false;   // A magnified 512 x 512 x 600, in place of the most popular huge scan.
   double ct_step = 0.2;       // Voxels a pixel.
   double crowd_cut_cost = 1;  // Over that of other slices.
@@ -108,6 +111,8 @@ class SimSite {
   struct Connection;
   struct Viewer;
   class SliceJob;
+  class PieceLeaf;
+  using Cubes = boost::unordered_flat_map<ExtentId, std::vector<ExtentId>>;  // The extents of each name.
   using Step = std::move_only_function<void()>;
   struct Event {
     Time time;
@@ -147,6 +152,7 @@ class SimSite {
   std::string crowd_scan_;
   SliceRequest crowd_plane_;
   std::vector<bench::Request> trace_;
+  std::map<std::size_t, std::shared_ptr<const Cubes>> cubes_;  // Of each unfinished line of that.
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Viewer>> viewers_;
   std::vector<std::unique_ptr<Connection>> connections_;  // Closed ones too.
