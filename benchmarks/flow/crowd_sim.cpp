@@ -64,7 +64,9 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
   const Duration end = options.length;
   std::vector<SimSite::Totals> totals;
   for (Duration at = 0s; at <= end; at += kSample) {
+    for (int k = 4; k >= 0 && by_time && at > from; --k) site.run_until(at - (k * 50ms)), site.debug();
     site.run_until(at);
+    if (by_time && at == from) site.debug();
     totals.push_back(site.totals);
     if (at == from + kFaultAfter) inflict(site, options.nodes, fault);
   }
@@ -88,7 +90,7 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
 
 int main(int argc, char** argv) {
   using namespace microtome;
-  flow::SiteOptions options{.by_cubes = true, .supersedes = true};
+  flow::SiteOptions options{.nodes_connected = true, .by_cubes = true, .supersedes = true};
   std::string fault;
   bool by_time = false;
   int handshake_us = 3000;
@@ -130,6 +132,7 @@ int main(int argc, char** argv) {
   app.add_option("--cut-cost", options.crowd_cut_cost, "Of the crowd's slices, over that of others");
   app.add_option("--handshake-us", handshake_us, "The CPU time at each end");
   app.add_flag("!--unconnected", options.viewers_connected, "Viewers start with no connections");
+  app.add_flag("!--nodes-unconnected", options.nodes_connected, "Nodes start with none to one another");
   app.add_flag("!--striped", options.whole_cubes, "Layouts are as release 0.7 made them");
   app.add_flag("!--no-spread", options.spreads, "Only holders cut");
   app.add_flag("!--want-all", options.supersedes, "No slice is dropped for a newer one");

@@ -3,69 +3,15 @@
 // borrow them from the holders. journal/hot-scans.md has the measurements.
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "flow/deal.h"
 #include "flow/job.h"
-#include "flow/peers.h"
-#include "flow/token.h"
 
 namespace microtome::flow {
-
-// Shares one job's extents evenly among a team of nodes. A holder that is in the team keeps as much of its
-// own as it has room for. The rest is dealt by consistent hashing with bounded loads, so clients with nearly
-// the same extents make nearly the same deal, and the team caches an extent about once.
-class Deal {
- public:
-  Deal(std::uint64_t salt, std::vector<Peer*> team, std::size_t teams, bool striped,
-       std::span<const ExtentId> extents, std::span<const Token> tokens);
-
-  // The index of the holder that lends the extent. Every holder of a unit lends about as much of it.
-  [[nodiscard]] Place lender_of(ExtentId extent, const Holders& holders) const;
-
-  // The node that cuts the extent for this job, or probably will for a later one. None if few nodes are well.
-  [[nodiscard]] Peer* node_for(ExtentId extent, const Holders& holders) const;
-
- private:
-  static constexpr std::size_t kStripes = 6;     // Of each copy but the first, if they are striped.
-  static constexpr std::size_t kLotsOfCopy = 8;  // If they are whole.
-
-  using Seat = std::uint8_t;  // A position in the team.
-  static constexpr Seat kNoSeat = UINT8_MAX;
-  // Extents that are dealt together. They have the same holders and the same lender.
-  struct Lot {
-    std::uint32_t extents : 22 = 0;
-    std::uint32_t lender : 2 = 0;  // A Place.
-    Seat seat : 8 = kNoSeat;
-  };
-  // All the extents that have the same holders.
-  struct Pile {
-    std::uint64_t key = 0;
-    Holders holders;
-    std::array<Lot, kLotsOfCopy * Holders::kMaxCopies> lots;
-  };
-
-  [[nodiscard]] std::size_t lots_for(std::size_t holders) const;
-  [[nodiscard]] std::size_t lot_of(ExtentId extent, const Holders& holders) const;
-  [[nodiscard]] Place lender_of_lot(std::size_t lot) const;
-  [[nodiscard]] std::uint64_t key_of(const Holders& holders) const;
-  [[nodiscard]] bool has_room(Seat seat, std::uint32_t extents) const;
-  [[nodiscard]] Seat seat_of(NodeId node) const;
-  [[nodiscard]] Seat hashed_seat(const Holders& holders, std::size_t lot, std::uint32_t extents) const;
-  [[nodiscard]] Seat dealt_seat(const Holders& holders, std::size_t lot) const;
-  void choose_lenders(std::span<Pile* const> piles);
-  void share_room(std::size_t extents, std::size_t teams);
-  void give(Lot& lot, Seat seat);
-
-  std::uint64_t salt_;
-  bool striped_;
-  std::vector<Peer*> team_;  // In rising order.
-  std::vector<float> room_;  // In extents, for each seat.
-  boost::unordered_flat_map<std::uint64_t, Pile> piles_;
-};
 
 // Which versions are hot, for one client. Popularity is in asks a second for one extent at one node.
 class Spread {
@@ -92,9 +38,8 @@ class Spread {
   void on_cached_ask(const Job& job, std::size_t extents, std::uint32_t popularity, Time now);
 
   [[nodiscard]] bool is_hot(const Job& job, Time now);
-  // For a job whose version is. Its cubes are left out.
-  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, std::span<const ExtentId> extents,
-                                           std::span<const Token> tokens);
+  // For a job whose version is.
+  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id);
 
  private:
   struct Heat {
@@ -108,7 +53,8 @@ class Spread {
   static Heat& heat_of(Heats& heats, const Job& job, Time now);
   [[nodiscard]] bool may_spread(const Job& job) const;
   [[nodiscard]] bool is_steerable(const Job& job) const;
-  [[nodiscard]] std::size_t teams_for(std::size_t extents) const;
+  [[nodiscard]] bool is_declared_hot(const Job& job) const;
+  [[nodiscard]] std::size_t teams_for(const Job& job) const;
 
   Peers& peers_;
   const std::uint64_t seed_;

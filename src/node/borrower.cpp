@@ -1,12 +1,15 @@
 #include "node/borrower.h"
 
 #include "base/metrics.h"
+#include "base/trial.h"
+#include "flow/deal.h"
 
 namespace microtome::node {
 namespace {
 
 constexpr std::size_t kCacheShare = 4;  // Borrowed extents fill at most one part in so many of the cache.
 constexpr Duration kUpkeepInterval = 250ms;
+constexpr Duration kBetweenConnections = 100ms;
 constexpr Duration kPatience = Leases::kLeastTerm - kUpkeepInterval;
 constexpr std::size_t kBlobPadding = 64;  // As store::Found promises.
 
@@ -61,12 +64,13 @@ void Borrower::take(const Demand& demand, store::Reads& reads, wire::Loop& loop)
   const bool borrows = demand.may_borrow && connect(now);
   const auto is_member = [&](NodeId node) { return std::ranges::binary_search(members_, node); };
   for (const ExtentId extent : std::exchange(reads.extents, {})) {
-    const Holders& holders = named.of.at(extent);
+    auto [holders, relay] = named.of.at(extent);
+    if (relay == neighbours_.self || !is_member(relay)) relay = kAnyNode;
     if (holders.contains(neighbours_.self)) {
       reads.extents.push_back(extent);
     } else if (borrows && std::ranges::all_of(holders, is_member) &&
                leases_.grant({demand.version, extent, demand.type}, now)) {
-      lenders.of.emplace(extent, holders);
+      lenders.of.emplace(extent, ops::Lenders::Way{holders, relay});
     } else {
       declined.push_back({extent, store::Outcome::late});
     }
@@ -82,6 +86,16 @@ void Borrower::take(const Demand& demand, store::Reads& reads, wire::Loop& loop)
     if (!expiry_->pending()) expiry_->after(kUpkeepInterval);
     running_.emplace_back(engine_->run(std::move(job)), Clock::now());
   });
+}
+
+void Borrower::prepare(Time now) {
+  if (now < prepares_at_.load() || now < prepares_at_.exchange(now + kBetweenConnections) || TRIAL(MESH, 1) == 0) return;
+  const std::scoped_lock lock(mutex_);
+  if ((!engine_ && neighbours_.roster().size() <= flow::kFewMembers) || !connect(now)) return;
+  const std::vector<NodeId> lenders = flow::usual_lenders(members_, neighbours_.self);
+  if (lenders.empty()) return;
+  const NodeId next = lenders[(neighbours_.self + prepared_++) % lenders.size()];
+  engine_->loop().post([this, next] { engine_->connect({&next, 1}); });
 }
 
 bool Borrower::connect(Time now) {

@@ -2,6 +2,7 @@
 // no audit, repair or export can take one for a replica.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "node/extent_cache.h"
@@ -12,7 +13,7 @@
 
 namespace microtome::node {
 
-// Thread-safe. Its connections, and so their handshakes, have a thread of their own from the first loan.
+// Thread-safe. Its connections, and so their handshakes, have a thread of their own once it has any.
 class Borrower {
  public:
   Borrower(ExtentCache& cache, Neighbours neighbours);
@@ -23,13 +24,18 @@ class Borrower {
   // Takes out of `reads` those of extents that only other nodes hold. Each ends later on `loop`, as `late` if
   // it is not worth borrowing or cannot be had now.
   void take(const Demand& demand, store::Reads& reads, wire::Loop& loop);
+  // Call it for each ask of a viewer. Now and then it connects to one more of the node's usual lenders, so that
+  // a crowd waits for no handshake.
+  void prepare(Time now);
 
  private:
   bool connect(Time now);  // Needs the mutex.
   void expire();
 
   const Neighbours neighbours_;
+  std::atomic<Time> prepares_at_;
   std::mutex mutex_;
+  std::size_t prepared_ = 0;
   Leases leases_;
   std::vector<NodeId> members_;  // In rising order.
   Time listed_at_;

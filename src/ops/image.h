@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "ops/image_pool.h"
+#include "ops/lattice.h"
 #include "ops/operation.h"
 #include "ops/version.h"
 
@@ -47,6 +48,9 @@ class ImageJob : public VersionJob {
     return extents;
   }
   Result<> merge(ExtentId extent, ByteView answer) override { return paint(extent, answer); }
+  [[nodiscard]] std::uint32_t lot_of(ExtentId extent) const override {
+    return lattice_lot(grid_.cell(extent), stats.extents);
+  }
   void catch_up() override {
     canvas_->step();
     behind = canvas_->behind();
@@ -119,6 +123,7 @@ class ImageJob : public VersionJob {
     return slice;
   }
 
+  const geometry::Grid grid_ = geometry::grid_of(version()->record.shape(), cut_.level());
   std::optional<typename Cut::Planner> planner_;
   std::shared_ptr<std::byte> image_;  // Taken when the first tile comes.
   std::optional<Canvas> canvas_;

@@ -20,10 +20,11 @@ std::uint32_t checksum(VersionId version, ExtentId extent, ByteView blob) {
 
 Lenders::Lenders(const wire::Ask& ask) : scan(ask.order.scan), nonce(ask.order.nonce) {
   MT_CHECK(ask.spreading.lenders.size() == ask.extents.size());
-  std::vector<std::pair<ExtentId, Holders>> all;
+  const std::vector<NodeId>& relays = ask.spreading.relays;
+  std::vector<std::pair<ExtentId, Way>> all;
   all.reserve(ask.extents.size());
   for (const auto& [first, second] : ask.spreading.lenders)
-    all.emplace_back(ask.extents[all.size()], Holders{first, second});
+    all.emplace_back(ask.extents[all.size()], Way{{first, second}, relays.empty() ? kAnyNode : relays[all.size()]});
   of.insert(all.begin(), all.end());
 }
 
@@ -73,7 +74,7 @@ LoanJob::LoanJob(Terms terms, Lenders lenders, OnBlob on_blob)
   salvages = true;                          // So no other node than the holders is searched.
   pacer = std::make_shared<flow::Pacer>();  // A loan relieves a busy holder, so it must not rest for one.
   std::set<NodeId> nodes;
-  for (const auto& [extent, holders] : awaited_) nodes.insert(holders.begin(), holders.end());
+  for (const auto& [extent, way] : awaited_) nodes.insert(way.holders.begin(), way.holders.end());
   nodes_.assign(nodes.begin(), nodes.end());
 }
 
@@ -87,7 +88,7 @@ std::vector<ExtentId> LoanJob::split() {
 std::vector<flow::Route> LoanJob::route(std::span<const ExtentId> extents) const {
   std::vector<flow::Route> routes;
   routes.reserve(extents.size());
-  for (const ExtentId extent : extents) routes.push_back({awaited_.at(extent), extent});
+  for (const ExtentId extent : extents) routes.push_back({awaited_.at(extent).holders, extent});
   return routes;
 }
 

@@ -20,9 +20,14 @@ struct Lenders {
   Lenders() = default;
   explicit Lenders(const wire::Ask& ask);
 
+  struct Way {
+    Holders holders;
+    NodeId relay = kAnyNode;  // Another caching node, which is asked before them.
+  };
+
   std::string scan;
   std::uint64_t nonce = 0;
-  boost::container::flat_map<ExtentId, Holders> of;
+  boost::container::flat_map<ExtentId, Way> of;
 };
 
 class LoanJob : public flow::Job {
@@ -51,11 +56,12 @@ class LoanJob : public flow::Job {
   Result<> merge(ExtentId extent, ByteView answer) override;
   void finish(Result<> outcome) override;
   [[nodiscard]] std::span<const NodeId> nodes() const override { return nodes_; }
+  [[nodiscard]] NodeId relay_of(ExtentId extent) const override { return awaited_.at(extent).relay; }
   [[nodiscard]] bool needs(ExtentId /*extent*/) const override { return false; }
 
  private:
   VersionId version_;
-  boost::container::flat_map<ExtentId, Holders> awaited_;
+  boost::container::flat_map<ExtentId, Lenders::Way> awaited_;
   std::vector<NodeId> nodes_;
   OnBlob on_blob_;
 };

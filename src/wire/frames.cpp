@@ -162,6 +162,7 @@ void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
   out.put(remarks.dropped);
   out.put(spreading.threshold);
   put_text(out, text_of(std::as_bytes(std::span(spreading.lenders))));
+  if (!spreading.relays.empty()) put_text(out, text_of(std::as_bytes(std::span(spreading.relays))));
   out.patch(block, static_cast<std::uint32_t>(out.size() - block - sizeof(std::uint32_t)));
   out.append(std::as_bytes(extents));
 }
@@ -179,6 +180,7 @@ Result<Ask> Ask::parse(ByteView body) {
   ask.remarks.dropped = block.get<std::uint16_t>();
   ask.spreading.threshold = block.get<std::uint32_t>();
   const ByteView lenders = bytes_of(get_text(block));
+  const ByteView relays = bytes_of(get_text(block));
   if (!in.ok() || in.rest().size() % sizeof(ExtentId) != 0) return malformed();
   ask.extents.resize(in.rest().size() / sizeof(ExtentId));
   std::copy_n(in.rest().data(), in.rest().size(), std::as_writable_bytes(std::span(ask.extents)).data());
@@ -188,6 +190,10 @@ Result<Ask> Ask::parse(ByteView body) {
   if (lenders.size() != std::span(pairs).size_bytes()) return malformed();
   std::memcpy(pairs.data(), lenders.data(), lenders.size());
   if (std::ranges::any_of(pairs, [](const auto& pair) { return pair[0] == pair[1]; })) return malformed();
+  if (relays.empty()) return ask;
+  if (relays.size() != pairs.size() * sizeof(NodeId)) return malformed();
+  ask.spreading.relays.resize(pairs.size());
+  std::memcpy(ask.spreading.relays.data(), relays.data(), relays.size());
   return ask;
 }
 

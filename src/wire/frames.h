@@ -108,6 +108,8 @@ struct Spreading {
   std::uint32_t threshold = 0;
   // Only for a caching node: two different holders of each extent, of which it asks the first if it can.
   std::vector<std::array<NodeId, 2>> lenders;
+  // Empty, or for each of those the caching node that borrows it first. Any other asks that node.
+  std::vector<NodeId> relays{};
 };
 
 // What a client tells a node with an ask, about earlier ones.

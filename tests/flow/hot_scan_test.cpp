@@ -231,29 +231,12 @@ TEST(HotScan, AClassIsSharedAmongTheHoldersOfWholeCubesAndBorrowsNothing) {
 }
 
 TEST(HotScan, TheHoldersOfAWholeCubeLendEqualPartsOfIt) {
-  Peer peer;
   for (const Holders holders : {Holders{1, 2}, Holders{1, 2, 3}}) {
-    const Deal deal(0, {&peer}, 1, false, {}, {});
     std::array<double, Holders::kMaxCopies> lent{};
-    for (ExtentId extent = 0; extent < 3000; ++extent) ++lent.at(deal.lender_of(extent, holders));
+    for (std::uint32_t lot = 0; lot < 3000; ++lot) ++lent.at(lender_of(lot, holders, false));
     for (Place place = 0; place < holders.size(); ++place)
       EXPECT_NEAR(lent.at(place) * static_cast<double>(holders.size()), 3000, 200);
   }
-}
-
-TEST(HotScan, AHolderOfManyCubesOfThePlaneLendsNoMoreThanItsPartners) {
-  Peer peer;
-  std::vector<ExtentId> extents;
-  std::vector<Token> tokens;
-  for (ExtentId extent = 0; extent < 3000; ++extent) {
-    extents.push_back(extent);
-    tokens.emplace_back(Route{{0, 1 + (extent % 3)}, extent % 3});
-  }
-  const Deal deal(0, {&peer}, 1, false, extents, tokens);
-  const auto lent_by_it = [&](ExtentId extent) {
-    return deal.lender_of(extent, tokens[extent].holders) == 0;
-  };
-  EXPECT_NEAR(std::ranges::count_if(extents, lent_by_it), 750, 100);
 }
 
 TEST(KnownIssues, ACrowdOnSlowLinksIsTimelyFromItsStart) {

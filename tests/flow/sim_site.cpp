@@ -9,6 +9,7 @@
 #include "geometry/piece.h"
 #include "node/popularity.h"
 #include "node/tile_session.h"
+#include "ops/lattice.h"
 #include "ops/loan.h"
 
 namespace microtome::flow {
@@ -99,9 +100,7 @@ struct SimSite::Caller : Port {
         node(home),
         outboxes(owner.options_.nodes),
         connections(owner.options_.nodes) {
-    std::vector<NodeId> members(site.options_.nodes);
-    std::iota(members.begin(), members.end(), 0);
-    gather.set_members(members);
+    gather.set_members(site.members());
   }
 
   Bytes& outbox(NodeId id) override {
@@ -219,7 +218,8 @@ struct SimSite::Node : node::Extents {
         const Time read_at = disks.at(mix64(extent + id) % disks.size()).take(current->clock, reading);
         end_load(read_at + kDiskLatency, *current, cached, extent, demand.version);
       } else if (demand.may_borrow) {
-        lenders.of.emplace(extent, demand.lenders->of.at(extent));
+        NodeId& relay = lenders.of.emplace(extent, demand.lenders->of.at(extent)).first->second.relay;
+        if (relay == id) relay = kAnyNode;
       } else {
         end_load(current->clock, *current, cached, extent, std::nullopt);
       }
@@ -315,6 +315,7 @@ struct SimSite::Node : node::Extents {
   Thread* current = nullptr;
   Session* session = nullptr;  // The one that takes its turn.
   Caller loans;
+  const std::vector<NodeId> connected = usual_lenders(site.members(), id);
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {"cubes", [](ByteView parameters) { return running->piece_leaf(parameters); }},
@@ -326,6 +327,8 @@ struct SimSite::Node : node::Extents {
   SimQueue outbound;
   SimQueue lobby;
   std::size_t borrowed = 0;
+  double lent_ms = 0;
+  int sent = 0;
   bool stopped = false;
   bool dead = false;
 };
@@ -338,6 +341,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
         thread(to.threads[site.random_.below(to.threads.size())]),
         session(std::make_shared<node::TileSession>(*this, wire::Principal{}, to, to.operations)) {
     if (caller.node == nullptr && site.options_.viewers_connected) return;
+    if (caller.node != nullptr && site.options_.nodes_connected && std::ranges::binary_search(caller.node->connected, node.id)) return;
     site.totals.handshakes += caller.node != nullptr ? 1 : 0;
     // Key exchanges run on two threads, which get a third of their time while the node is busy cutting.
     const Duration work = site.options_.handshake;
@@ -392,6 +396,8 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
     const Time sent_at = node.link().take(
         thread.clock, site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
     ++site.totals.messages;
+    ++node.sent;
+    if (caller.node) node.lent_ms += to_ms(site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
     site.at(sent_at, [this, bytes, copy = std::move(copy)]() mutable {
       const bool was_full = backlog() > 0;
       queued_bytes -= bytes;
@@ -538,6 +544,11 @@ class SimSite::SliceJob : public ops::VersionJob {
     }
     return routes;
   }
+  [[nodiscard]] std::uint32_t lot_of(ExtentId extent) const override {
+    Dims cell = grid_.cell(extent);
+    for (std::uint32_t& at : cell) at /= coarseness_;
+    return ops::lattice_lot(cell, stats.extents);
+  }
   std::vector<ExtentId> extents_of(ExtentId cube) override {
     std::vector<ExtentId> owed = cubes_->at(cube);
     std::erase_if(owed, [&](ExtentId extent) { return merged_[place_of(extent)]; });
@@ -595,6 +606,8 @@ class SimSite::SliceJob : public ops::VersionJob {
   const SliceRequest plane_;
   const std::size_t line_;
   const VersionId id_ = version()->record.id();
+  const geometry::Grid grid_ = geometry::grid_of(version()->record.shape(), 0);
+  const std::uint32_t coarseness_ = site_.coarseness_of(*version());
   std::vector<ExtentId> listed_;  // In rising order.
   std::vector<bool> merged_;      // One for each of those.
   std::shared_ptr<const Cubes> cubes_;
@@ -613,6 +626,12 @@ SimHost SimSite::draw_host(SimHost::Theft theft) {
   if (options_.slow_machines > 0)
     return SimHost::shifting(hosts_.next(), {theft.median * options_.slow_machines, theft.most});
   return SimHost::even(std::min(options_.stolen * hosts_.spread(4), 0.4), options_.pause);
+}
+
+std::vector<NodeId> SimSite::members() const {
+  std::vector<NodeId> all(options_.nodes);
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
 bool SimSite::in_crowd(std::uint32_t viewer) const {
@@ -699,12 +718,32 @@ void SimSite::run_until(Duration time) {
 void SimSite::ask(const bench::Request& request) {
   outcomes.push_back({now_ - kStart, in_crowd(request.viewer)});
   if (in_crowd(request.viewer) && request.scan == crowd_scan_) crowd_plane_ = request.plane;
+  if (std::getenv("MT_MOVES") && request.viewer == 0) fmt::print("{} {} {}\n", request.t_ms, request.motion, request.plane.origin[0]);
   Viewer& viewer = *viewers_[request.viewer];
   const Scan& scan = scans_.at(request.scan);
   const bool replaced = scan.successor && now_ >= scan.replaced_at + viewer.hears_after;
   viewer.caller.gather.start(
       std::make_unique<SliceJob>(*this, viewer, replaced ? scan.successor : scan.version, request));
   viewer.caller.pump();
+}
+
+void SimSite::debug() {
+  static std::vector<Duration> before(1000);
+  static Time last = kStart;
+  std::vector<std::tuple<int, int, NodeId, int, int, int, int>> rows;
+  for (const auto& node : nodes_) {
+    const int use = 100 * to_ms(node->outbound.busy - std::exchange(before[node->id], node->outbound.busy)) / to_ms(now_ - last + 1us);
+    rows.emplace_back(use, std::max(0.0, to_ms(node->outbound.free_at - now_)), node->id, std::exchange(node->lent_ms, 0), std::exchange(node->sent, 0), to_ms(node->loans.inbound.free_at - now_) > 0 ? to_ms(node->loans.inbound.free_at - now_) : 0, 0);
+  }
+  last = now_;
+  std::ranges::sort(rows, std::greater());
+  int sum = 0;
+  for (auto& row : rows) sum += std::get<0>(row);
+  fmt::print("{:.0f} ms: mean {} p50 {} p90 {} top", to_ms(now_ - kStart), sum / rows.size(), std::get<0>(rows[rows.size() / 2]), std::get<0>(rows[rows.size() / 10]));
+  for (int k = 0; k < 5; ++k) fmt::print(" | n{} {}% q{} lent{} m{}", std::get<2>(rows[k]), std::get<0>(rows[k]), std::get<1>(rows[k]), std::get<3>(rows[k]), std::get<4>(rows[k]));
+  int in = 0, q = 0;
+  for (auto& row : rows) in = std::max(in, std::get<5>(row)), q = std::max(q, std::get<1>(row));
+  fmt::print(" ; maxq {} in {} loans {}\n", q, in, totals.borrowed);
 }
 
 void SimSite::freeze(NodeId id) { nodes_[id]->stopped = true; }

@@ -24,7 +24,8 @@ struct SiteOptions {
   double viewer_bytes_per_s = 450e6;
   double disk_bytes_per_s = 150e6;  // Each of a node's eight.
   Duration handshake = 3ms;         // At each end.
-  bool viewers_connected = true;    // Nodes never start with connections to one another.
+  bool viewers_connected = true;
+  bool nodes_connected = false;  // To their usual lenders, as they are after some seconds of viewers.
   std::uint32_t width = 2560;       // Of a slice, whose height is four fifths of that.
   // If not 0, so many nodes share each link, which is a tunnel: it is as busy receiving a loan as sending
   // one.
@@ -85,6 +86,7 @@ class SimSite {
 
   void run_until(Duration time);
 
+  void debug();
   void kill(NodeId id);
   void freeze(NodeId id);
   void clear_caches();
@@ -129,6 +131,7 @@ class SimSite {
 
   void make_trace();
   [[nodiscard]] SimHost draw_host(SimHost::Theft theft);
+  [[nodiscard]] std::vector<NodeId> members() const;
   [[nodiscard]] bool in_crowd(std::uint32_t viewer) const;
   [[nodiscard]] ops::Version make_version(const std::string& name, const Dims& dims);
   void at(Time time, Step step);

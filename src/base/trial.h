@@ -1,0 +1,7 @@
+// Switches for trials, from the environment. Not for the product.
+#pragma once
+
+#include <cstdlib>
+
+#define TRIAL(name, otherwise) \
+  ([] { static const double value = std::getenv("MT_" #name) ? std::atof(std::getenv("MT_" #name)) : (otherwise); return value; }())
