@@ -210,6 +210,7 @@ std::vector<Crowd> classes_of(Crowd crowd, std::uint32_t viewers) {
     crowd.latecomers = crowd.size / 5;
     classes.push_back(crowd);
     crowd.first += crowd.size;
+    crowd.start_ms += kCrowdJumpsEveryMs / 4;
     ++crowd.scan;
   }
   return classes;

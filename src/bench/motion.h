@@ -26,7 +26,7 @@ struct Crowd {
 };
 
 // Four classes, each on a plane of its own scan. Of 400 viewers they have 100, 90, 70 and 40, and a fifth of
-// each comes late. All else is as in `crowd`.
+// each comes late. They begin, and so jump, in turn. All else is as in `crowd`.
 std::vector<Crowd> classes_of(Crowd crowd, std::uint32_t viewers);
 
 // Viewers who all arrive within a second of `start_ms`, and leave together.

@@ -12,7 +12,7 @@ namespace {
 // A larger team costs each job more messages, and more teams cost more loans. A slice of a huge scan asks
 // about as many holders.
 constexpr std::size_t kMaxTeam = 64;
-#define kLeastExtentsEach static_cast<std::size_t>(TRIAL(EACH, 12))  // With fewer, a deal is not even.
+#define kLeastExtentsEach static_cast<std::size_t>(TRIAL(EACH, 2))  // With fewer, a deal is not even.
 constexpr float kWeak = 0.5F;  // Below this share a node gives up work. Noise alone seldom takes it so low.
 constexpr std::uint64_t kDraws = 256;
 constexpr std::size_t kStripes = 6;
@@ -26,6 +26,7 @@ Peer* choose(Peers& peers, std::span<const NodeId> column, std::size_t team, std
   Peer* best = &peers[column[team]];
   const std::size_t others = column.size() - 1;
   if (others == 0) return share_of(*best) > needed * TRIAL(ALONE, 1) ? best : nullptr;
+  if (TRIAL(GENTLE, 1) != 0 && share_of(*best) > 0 && (hash >> 32) % 3 >= others) return best;
   for (std::size_t tried = 0; tried < others && (tried == 0 || share_of(*best) == 0); ++tried) {
     Peer& other = peers[column[(team + 1 + (((hash / kDraws) + tried) % others)) % column.size()]];
     if (share_of(*best) <= needed * share_of(other)) best = &other;

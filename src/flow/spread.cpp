@@ -17,7 +17,7 @@ constexpr Duration kSlowAsk = 40ms;
 constexpr Duration kPayback = 500ms;  // An extent stays in a moving plane for about twice as long.
 constexpr double kAtOnce = 12;  // A loan that pays so many times in kPayback does so well within a frame.
 constexpr double kAtOnceInTeam = 5;  // Each team borrows for itself, so it too needs viewers: about 40.
-constexpr double kToldPaybacks = 3;  // The same, if the crowd has said how large it is.
+constexpr double kToldPaybacks = 8;  // In all, if the crowd has said how large it is: about 56 viewers.
 // In credit, for each node and jump. A cluster that would need more is so small that its holders are even.
 constexpr std::size_t kMostLoansEach = 16 * kMiB;
 constexpr double kLeastCrowd = 80;   // Asks a second: about six viewers.
@@ -63,7 +63,7 @@ std::size_t Spread::teams_for(const Job& job) const {
 // It depends on nothing that a client has measured, so a whole class agrees.
 bool Spread::is_declared_hot(const Job& job) const {
   const std::size_t teams = teams_for(job);
-  return told_popularity(job) >= std::max(kLeastCrowd, TRIAL(PAYS, kToldPaybacks) * static_cast<double>(teams) * break_even(job)) &&
+  return told_popularity(job) >= std::max(kLeastCrowd, TRIAL(PAYS, kToldPaybacks) * break_even(job)) &&
          job.stats.extents * teams * job.loan_cost <= kMostLoansEach * members_.size();
 }
 
@@ -77,9 +77,10 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
                                             : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
+  const double cheap = TRIAL(CHEAP, kAtOnce) * static_cast<double>(teams) * break_even(job);
   // Once all of a class share the holders, each of those sees only half of it. The rest is for chance.
   const double seen = shared_.contains(job.order.nonce) && is_shared(job, now) && shared_.at(job.order.nonce).credit > kMaxCredit - 1 ? 0.7 : 1;
-  return static_cast<std::uint32_t>(std::max({bearable, kLeastCrowd, seen * paybacks * break_even(job)}));
+  return static_cast<std::uint32_t>(std::max({std::min(bearable, cheap), kLeastCrowd, seen * paybacks * break_even(job)}));
 }
 
 std::uint32_t Spread::borrow_from(const Job& job) { return static_cast<std::uint32_t>(break_even(job)); }

@@ -76,7 +76,7 @@ TEST(Generate, ACrowdOnOnePlaneKeepsNearItAndJumpsTogether) {
 }
 
 TEST(Generate, EachClassHasItsOwnScanAndSaysHowManyHaveCome) {
-  const Scenario scenario = generate({.scenario = "full", .variants = {"classes"}, .seconds = 22}).value();
+  const Scenario scenario = generate({.scenario = "full", .variants = {"classes"}, .seconds = 24}).value();
   std::map<std::string, std::set<std::uint32_t>> members;
   std::map<std::string, std::set<std::uint32_t>> told;
   for (const Request& request : scenario.trace) {
