@@ -26,7 +26,6 @@ Peer* choose(Peers& peers, std::span<const NodeId> column, std::size_t team, std
   Peer* best = &peers[column[team]];
   const std::size_t others = column.size() - 1;
   if (others == 0) return share_of(*best) > needed * TRIAL(ALONE, 1) ? best : nullptr;
-  if (TRIAL(GENTLE, 1) != 0 && share_of(*best) > 0 && (hash >> 32) % 3 >= others) return best;
   for (std::size_t tried = 0; tried < others && (tried == 0 || share_of(*best) == 0); ++tried) {
     Peer& other = peers[column[(team + 1 + (((hash / kDraws) + tried) % others)) % column.size()]];
     if (share_of(*best) <= needed * share_of(other)) best = &other;
@@ -48,11 +47,10 @@ std::size_t count_teams(std::size_t members, std::size_t extents) {
 std::vector<NodeId> usual_lenders(std::span<const NodeId> members, NodeId node) {
   if (members.size() <= kFewMembers) return {};
   const std::size_t teams = count_teams(members.size());
-  const std::size_t halved = (teams + 1) / 2;  // As for a class.
   const std::size_t own = index_of(members, node);
   std::vector<NodeId> lenders;
   for (std::size_t at = 0; at < members.size(); ++at) {
-    if (members[at] != node && (at / teams == own / teams || at % halved == own % halved)) lenders.push_back(members[at]);
+    if (members[at] != node && (at / teams == own / teams || at % teams == own % teams)) lenders.push_back(members[at]);
   }
   return lenders;
 }

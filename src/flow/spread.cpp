@@ -53,12 +53,7 @@ bool Spread::is_steerable(const Job& job) const {
   return job.nodes().size() > std::min(members_.size() / 2, kManyHolders);
 }
 
-// Each team borrows for itself, so a class that would give each few viewers gets fewer and larger ones.
-std::size_t Spread::teams_for(const Job& job) const {
-  const std::size_t teams = count_teams(members_.size(), job.stats.extents);
-  const bool few = job.audience > 1 && told_popularity(job) < TRIAL(FEW, kAtOnceInTeam) * static_cast<double>(teams) * break_even(job);
-  return few ? divide_up(teams, 2) : teams;
-}
+std::size_t Spread::teams_for(const Job& job) const { return count_teams(members_.size(), job.stats.extents); }
 
 // It depends on nothing that a client has measured, so a whole class agrees.
 bool Spread::is_declared_hot(const Job& job) const {

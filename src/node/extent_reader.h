@@ -32,7 +32,7 @@ class ExtentReader : public Extents, ExtentCache::Reader {
   }
   std::uint32_t count_ask(const Demand& demand, std::span<const ExtentId> extents, Time now) override {
     if (!demand.bulk) borrower_.prepare(now);
-    return popularity_.count(demand.version, extents, demand.client, now);
+    return popularity_.count(demand.version, extents, demand.client, now, demand.lenders != nullptr);
   }
   void get_stored(const Demand& demand, std::span<const ExtentId> extents) override;
 

@@ -70,13 +70,11 @@ Result<std::optional<Intake::Admitted>> Intake::admit(wire::Ask& ask, HasRoom ha
   if (leaf.on_cubes) cubes = MT_TRY(CubeWork::list(leaf.on_cubes, extents_, ask.extents, listed));
   const std::span<const ExtentId> needed = cubes ? listed : ask.extents;
   const bool decodes = !leaf.on_blob;
+  if (!ask.spreading.lenders.empty() && !cubes) demand.lenders = std::make_shared<const ops::Lenders>(ask);
   if (decodes && !rays && ask.mode != wire::Ask::Mode::prefetch)
     popularity_ = extents_.count_ask(demand, needed, host_.now());
   const bool crowded = popularity_ >= ask.spreading.threshold;
-  if (!ask.spreading.lenders.empty() && !cubes) {
-    demand.may_borrow = crowded;
-    demand.lenders = std::make_shared<const ops::Lenders>(ask);
-  }
+  demand.may_borrow = crowded && demand.lenders;
   if (ask.mode == wire::Ask::Mode::prefetch) {
     if (decodes && host_.backlog() == 0) extents_.prefetch(demand, needed);
     return std::nullopt;

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/trial.h"
+
 namespace microtome::node {
 namespace {
 
@@ -22,7 +24,7 @@ std::uint32_t scramble(ExtentId extent) {
 }  // namespace
 
 std::uint32_t Popularity::count(VersionId version, std::span<const ExtentId> extents, std::uint64_t client,
-                                Time now) {
+                                Time now, bool dealt) {
   std::array<std::uint32_t, kSamples> least;
   for (std::uint32_t sample = 0; sample < kSamples; ++sample) {
     std::uint32_t hash = UINT32_MAX;
@@ -30,10 +32,11 @@ std::uint32_t Popularity::count(VersionId version, std::span<const ExtentId> ext
       hash = std::min(hash, scramble(extent) + (sample * (UINT32_MAX / kSamples)));
     least[sample] = hash;
   }
-  double most = 0;
+  std::array<double, kSamples> counts;
   const std::scoped_lock lock(mutex_);
-  for (const std::uint32_t hash : least) most = std::max(most, count(mix64(version + hash), client, now));
-  return static_cast<std::uint32_t>(most);
+  std::ranges::transform(least, counts.begin(), [&](std::uint32_t hash) { return count(mix64(version + hash), client, now); });
+  std::ranges::sort(counts);
+  return static_cast<std::uint32_t>(dealt ? counts[TRIAL(RANK, 1)] : counts.back());
 }
 
 double Popularity::count(std::uint64_t key, std::uint64_t client, Time now) {

@@ -15,7 +15,7 @@ class Popularity {
  public:
   // Counts an ask, and returns how many others like it have lately come in a second. Asks that one client
   // makes in a row count once, so no client is a crowd by itself.
-  std::uint32_t count(VersionId version, std::span<const ExtentId> extents, std::uint64_t client, Time now);
+  std::uint32_t count(VersionId version, std::span<const ExtentId> extents, std::uint64_t client, Time now, bool dealt = false);
 
  private:
   struct Slot {

@@ -178,7 +178,7 @@ struct SimSite::Node : node::Extents {
   }
 
   std::uint32_t count_ask(const node::Demand& demand, std::span<const ExtentId> extents, Time now) override {
-    return popularity.count(demand.version, extents, demand.client, now);
+    return popularity.count(demand.version, extents, demand.client, now, demand.lenders != nullptr);
   }
   void get(const node::Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& found) override {
