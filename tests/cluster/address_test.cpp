@@ -33,5 +33,11 @@ TEST(Ports, TwoHoldersNeverChooseTheSameBlock) {
   }
 }
 
+TEST(Ports, NoneIsOneThatBrowsersRefuse) {
+  std::set<std::uint16_t> above;
+  for (int port = 10081; port < 65536; ++port) above.insert(port);
+  EXPECT_FALSE(PortHolder().hold_free(above));
+}
+
 }  // namespace
 }  // namespace microtome::cluster

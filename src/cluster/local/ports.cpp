@@ -12,7 +12,7 @@
 namespace microtome::cluster {
 namespace {
 
-constexpr int kLowestPort = 10000;
+constexpr int kLowestPort = 10100;  // Browsers refuse many lower ones, up to 10080.
 
 sockaddr_in loopback(int port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
