@@ -20,7 +20,6 @@ constexpr double kExtentMb = 0.031;
 constexpr Duration kTick = 100ms;
 constexpr Duration kFillTime = 2s;
 constexpr Duration kSealTime = 30ms;
-constexpr Duration kSlowSpell = 10s;
 
 struct Options {
   NodeId nodes = 240;
@@ -31,6 +30,9 @@ struct Options {
   double source_mb_s = 125;
   double pair_mb_s = 125;
   double slow_pace = 1;
+  double slow_spell_s = 10;
+  double machine_mb_s = 1000;
+  bool shuffled = false;
   bool verbose = false;
 };
 
@@ -102,7 +104,7 @@ class Links {
   // Returns how many nodes have copied something.
   std::size_t tick() {
     if (clock_.now() >= next_spell_) {
-      next_spell_ = clock_.now() + kSlowSpell;
+      next_spell_ = clock_.now() + std::chrono::duration_cast<Duration>(1.0s * options_.slow_spell_s);
       for (double& pace : pace_) pace = clock_.chance(0.1) ? options_.slow_pace : 1;
     }
     strands_.clear();
@@ -120,6 +122,7 @@ class Links {
       return std::pair(each.source, options_.source_mb_s * pace_[each.source]);
     });
     limit([&](const Strand& each) { return std::pair(each.taker, options_.taker_mb_s * pace_[each.taker]); });
+    limit_machines();
     std::vector<bool> copying(options_.nodes);
     for (Strand* strand : strands_) {
       const bool ends = strand->rate >= strand->wanted - strand->got - 0.5;
@@ -142,6 +145,16 @@ class Links {
     }
   }
 
+  // What a machine takes and what it gives need the same processors.
+  void limit_machines() {
+    std::vector<double> sums(options_.nodes);
+    for (const Strand* strand : strands_) {
+      for (const NodeId node : {strand->taker, strand->source}) sums[node] += strand->rate;
+    }
+    const auto share = [&](NodeId node) { return in_a_tick(options_.machine_mb_s * pace_[node]) / sums[node]; };
+    for (Strand* strand : strands_) strand->rate *= std::min({1.0, share(strand->taker), share(strand->source)});
+  }
+
   sim::Scheduler& clock_;
   const Options& options_;
   std::list<Fill*> fills_;
@@ -155,9 +168,12 @@ class Run {
   Run(sim::Scheduler& clock, const Options& options)
       : clock_(clock), options_(options), world_(clock, options.nodes), links_(clock, options) {
     world_.keeps_records = false;
+    std::vector<NodeId> places(options.nodes);
+    std::iota(places.begin(), places.end(), 0);
+    if (options.shuffled) std::ranges::shuffle(places, std::mt19937_64(options.seed));
     for (NodeId node = 0; node < options.nodes; ++node) {
       sim::Machine& machine = world_.machines[node];
-      machine.rack = 1 + (node * options.racks / options.nodes);
+      machine.rack = 1 + (places[node] * options.racks / options.nodes);
       machine.ailments.capacity = 1U << 30;
       world_.start(node);
       replace_store(node, *machine.running);
@@ -333,6 +349,9 @@ int main(int argc, char** argv) try {
   app.add_option("--source-mb-s", options.source_mb_s, "What a node gives");
   app.add_option("--pair-mb-s", options.pair_mb_s, "What one node gets from one other");
   app.add_option("--slow-pace", options.slow_pace, "The part of those rates that a slow machine keeps");
+  app.add_option("--slow-spell-s", options.slow_spell_s, "Then another tenth of the machines is slow");
+  app.add_option("--machine-mb-s", options.machine_mb_s, "What a node copies and gives together");
+  app.add_flag("--shuffled", options.shuffled, "The machines joined in no order, and not rack by rack");
   app.add_flag("--verbose", options.verbose, "Show the nodes' logs");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(options.verbose ? spdlog::level::info : spdlog::level::off);
