@@ -59,7 +59,7 @@ Controller::Controller(const Context& context, const Row<NodeId>& term)
           context.runtime, [this] { return vouch({}); }, kSharingPatience),
       last_company_(context.runtime.now()) {
   for (const auto pool : {JobQueue::Pool::copying, JobQueue::Pool::freeing, JobQueue::Pool::bookkeeping}) {
-    for (int k = 0; k < JobQueue::workers(pool); ++k)
+    for (int k = 0; k < (pool == JobQueue::Pool::copying ? atoi(getenv("W") ?: "48") : 6); ++k)
       workers_.emplace_back(context.runtime, [this, pool] { return work(pool); });
   }
   for (const auto step : {&Controller::heartbeat, &Controller::plan, &Controller::inspect}) {

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "catalog/cells.h"
 #include "control/repair/place_job.h"
 
 namespace microtome::control {
@@ -109,8 +110,18 @@ bool Jobs::Place::keeps_racks(std::size_t racks) const {
          (target_.copies() <= record_.layout.copies() || target_.racks_spanned() >= racks);
 }
 
+// They are judged by cell, since heirs from another cell would raise the odds of loss.
+NodeSet Jobs::Place::laggards(const NodeSet& takers) const {
+  std::map<std::uint32_t, NodeSet> cells;
+  for (const NodeId node : takers) cells[catalog::cell_of(node, catalog::cell_count(target_))].insert(node);
+  NodeSet behind;
+  for (const auto& [cell, nodes] : cells) behind.merge(jobs_.taker_queues_.laggards(nodes));
+  return behind;
+}
+
 // An extent whose last copy is on the roomiest node can only go to another. So if nodes filled up one after
-// another, the last scans would find no place. A move that has begun keeps its choice.
+// another, the last scans would find no place. Where all have room, the slowest taker would set the pace of
+// every move. A move that has begun keeps its choice.
 Result<bool> Jobs::Place::spare_the_fullest(Census& census, const NodeSet& answered, std::size_t racks) {
   if (jobs_.present(holders_) == holders_) return false;
   NodeSet fullest;
@@ -121,7 +132,9 @@ Result<bool> Jobs::Place::spare_the_fullest(Census& census, const NodeSet& answe
     }
     if (!catalog::rations_between(record_.layout, *announced).empty()) return false;
   } else {
-    fullest = booking_.fullest(filler_.takers(nodes_of(target_)));
+    const NodeSet takers = filler_.takers(nodes_of(target_));
+    fullest = booking_.fullest(takers);
+    if (fullest.empty()) fullest = laggards(takers);
   }
   if (std::ranges::includes(limits_.avoided, fullest)) return false;
   const Planner::Limits before = limits_;

@@ -31,7 +31,9 @@ class Jobs::Place {
                                      NodeSet& cramped);
   // Tries a repair that takes in nodes from outside the layout. Returns whether it fits, and is booked.
   Result<bool> widen(Census& census, const Copies::Overview& overview, std::size_t racks);
-  // Tries a repair that gives the fullest nodes nothing. Returns whether it fits, and is booked.
+  [[nodiscard]] NodeSet laggards(const NodeSet& takers) const;
+  // Tries a repair that gives nothing to the fullest nodes, or else to those that copy far behind the others.
+  // Returns whether it fits, and is booked.
   Result<bool> spare_the_fullest(Census& census, const NodeSet& answered, std::size_t racks);
   // Looks for a target in which the nodes that are short of room take just as much as they can. Returns
   // whether it has found and booked one.

@@ -11,6 +11,7 @@ namespace microtome::control {
 struct TakerQueues::State : std::enable_shared_from_this<State> {
   struct Fill {
     std::uint64_t round = 0;
+    Time began;  // Its round.
     Urgency urgency{};
     bool large = false;
     wire::Peer peer;
@@ -22,6 +23,7 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
   struct Sent {
     Urgency urgency{};
     bool large = false;
+    Time began;
     Time at;
   };
   struct Taker {
@@ -48,7 +50,7 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
       due.splice(due.end(), taker.waiting, taker.waiting.begin());
       const Fill& fill = due.back();
       MT_CHECK(!taker.sent.contains(fill.round));
-      taker.sent[fill.round] = {fill.urgency, fill.large, runtime.now()};
+      taker.sent[fill.round] = {fill.urgency, fill.large, fill.began, runtime.now()};
     }
     lock.unlock();
     for (Fill& fill : due) {
@@ -78,8 +80,29 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
 
 TakerQueues::TakerQueues(wire::Rpc& rpc, Runtime& runtime) : state_(std::make_shared<State>(rpc, runtime)) {}
 
+NodeSet TakerQueues::laggards(const NodeSet& nodes) const {
+  const Duration kLeastLag = 1ms * atoi(getenv("LAG") ?: "3000");
+  const double kFactor = atof(getenv("FACTOR") ?: "2");
+  const Time now = state_->runtime.now();
+  std::vector<std::pair<Duration, NodeId>> lags;
+  const std::scoped_lock lock(state_->mutex);
+  for (const NodeId node : nodes) {
+    const State::Taker& taker = state_->takers[node];
+    Time oldest = now;
+    for (const State::Fill& fill : taker.waiting) oldest = std::min(oldest, fill.began);
+    for (const auto& [round, sent] : taker.sent) oldest = std::min(oldest, sent.began);
+    lags.emplace_back(now - oldest, node);
+  }
+  std::ranges::sort(lags);
+  NodeSet behind;
+  for (const auto& [lag, node] : lags) {
+    if (lag > kLeastLag + (kFactor * lags[lags.size() / 2].first)) behind.insert(node);
+  }
+  return behind;
+}
+
 TakerQueues::Round::Round(TakerQueues& queues, Urgency urgency, ExtentCounts extents)
-    : state_(queues.state_), urgency_(urgency), extents_(std::move(extents)), number_(++state_->rounds) {}
+    : state_(queues.state_), urgency_(urgency), extents_(std::move(extents)), number_(++state_->rounds), began_(state_->runtime.now()) {}
 
 TakerQueues::Round::~Round() {
   std::unique_lock lock(state_->mutex);
@@ -98,7 +121,7 @@ void TakerQueues::Round::call_async(const wire::Peer& peer, const std::string& m
   std::unique_lock lock(state_->mutex);
   State::Taker& taker = state_->takers[peer.id];
   taker.waiting.insert(std::ranges::upper_bound(taker.waiting, urgency_, {}, &State::Fill::urgency),
-                       {number_, urgency_, extents_.at(peer.id) >= kLargeFill, peer, method,
+                       {number_, began_, urgency_, extents_.at(peer.id) >= kLargeFill, peer, method,
                         std::move(request), timeout, std::move(done)});
   state_->send_what_fits(taker, std::move(lock));
 }

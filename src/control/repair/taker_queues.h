@@ -50,10 +50,15 @@ class TakerQueues {
     const Urgency urgency_;
     const ExtentCounts extents_;  // For each node.
     const std::uint64_t number_;
+    const Time began_;
   };
 
   // Both must outlive every round.
   TakerQueues(wire::Rpc& rpc, Runtime& runtime);
+
+  // Those of the nodes that are far behind the typical one of them, and so fewer than half. A node is behind
+  // by the age of the oldest round that it still has to fill.
+  [[nodiscard]] NodeSet laggards(const NodeSet& nodes) const;
 
  private:
   std::shared_ptr<State> state_;  // Replies can come after its end.
