@@ -96,6 +96,7 @@ void Intake::note(const wire::Ask& ask) {
     account_->dropped_slices += ask.remarks.dropped;
   }
   if (ask.remarks.lag_percent) host_.on_lag(*ask.remarks.lag_percent);
+  if (ask.remarks.strain) host_.on_strain(*ask.remarks.strain);
 }
 
 Result<ops::Leaf> Intake::leaf_for(wire::Ask& ask) {

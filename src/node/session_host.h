@@ -23,6 +23,9 @@ class SessionHost {
   // See flow::MeanLag, for the whole node.
   virtual void on_lag(std::uint8_t /*percent*/) {}
   [[nodiscard]] virtual std::uint8_t mean_lag_percent() const { return 0; }
+  // See flow::MeanStrain, likewise.
+  virtual void on_strain(std::uint16_t /*proposal*/) {}
+  [[nodiscard]] virtual std::uint16_t strain() const { return 0; }
   // See TileService::NameCheck.
   virtual Result<> check_name(std::string_view /*name*/, VersionId /*id*/) { return {}; }
 };

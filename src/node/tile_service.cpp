@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/sleep.h"
 #include "flow/lag.h"
+#include "flow/strain.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
 #include "node/tile_session.h"
@@ -47,15 +48,21 @@ Load read_load(store::Store& store) {
               wire::last_counts());
 }
 
+// What all clients have told this node.
+struct Reports {
+  flow::MeanLag lag;
+  flow::MeanStrain strain;
+};
+
 // A session on a real connection.
 class SocketSession : public wire::Session, SessionHost {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, Extents& extents,
-                flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
+                Reports& reports, const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
         principal_(principal),
         connection_(connection),
-        mean_lag_(mean_lag),
+        reports_(reports),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
@@ -86,14 +93,16 @@ class SocketSession : public wire::Session, SessionHost {
   [[nodiscard]] Time now() const override { return Clock::now(); }
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
-  void on_lag(std::uint8_t percent) override { mean_lag_.add(percent, now()); }
-  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return mean_lag_.percent(now()); }
+  void on_lag(std::uint8_t percent) override { reports_.lag.add(percent, now()); }
+  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return reports_.lag.percent(now()); }
+  void on_strain(flow::Strain proposal) override { reports_.strain.add(proposal, now()); }
+  [[nodiscard]] flow::Strain strain() const override { return reports_.strain.get(now()); }
 
   const TileService::NameCheck check_name_;
   const wire::Principal& principal_;  // The server keeps it up to date, and for longer than the session.
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
-  flow::MeanLag& mean_lag_;
+  Reports& reports_;
   bool yields_ = false;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;
@@ -112,7 +121,7 @@ class BackedCache : public TileService {
   }
   ~BackedCache() override { store_.on_removed({}); }
 
-  [[nodiscard]] flow::MeanLag& mean_lag() { return mean_lag_; }
+  [[nodiscard]] Reports& reports() { return reports_; }
   [[nodiscard]] ExtentCache& cache() const { return *cache_; }
 
   // Called on the loop's thread.
@@ -143,7 +152,7 @@ class BackedCache : public TileService {
   store::Store& store_;
   Borrower borrower_;
   Popularity popularity_;
-  flow::MeanLag mean_lag_;
+  Reports reports_;
   std::mutex mutex_;
   std::size_t backed_ = 0;
   std::mutex readers_mutex_;
@@ -183,10 +192,10 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
     return std::make_unique<SocketSession>(connection, principal,
-                                           *MT_TRY(backed.reader_for(connection.loop())), backed.mean_lag(),
+                                           *MT_TRY(backed.reader_for(connection.loop())), backed.reports(),
                                            pass_key, check_name);
   });
-  server.on_ping([&mean_lag = service->mean_lag()] { return mean_lag.percent(Clock::now()); });
+  server.on_ping([&mean_lag = service->reports().lag] { return mean_lag.percent(Clock::now()); });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
               backed.back();
