@@ -45,6 +45,7 @@ void Turn::hear(Strain strain, Time now) {
   const double part = now - heard_at_ > kFresh ? 1 : TRIAL(HEAR, 0.125);
   strain_ += part * (std::min<double>(strain, kMostStrain) - strain_);
   heard_at_ = now;
+  if (static Time shown; TRIAL(SHOW, 0) != 0 && now - shown > 500ms) shown = now, std::fprintf(stderr, "%.0f ", strain_);
   if (past_.empty() || now - past_.back().first > 30ms) past_.emplace_back(now, strain_);
   if (past_.size() > 100) past_.pop_front();
 }
@@ -53,7 +54,7 @@ void Turn::on_slice(Duration took, Duration queued, bool paced, Time now) {
   stepped_at_ = now;
   const double excess = std::log((to_ms(queued) + TRIAL(FLOOR, 3)) / TRIAL(AIM, 50));
   const bool late = paced || to_ms(took) > TRIAL(LATE, 150);
-  step_ = excess > 0 && late ? std::min(TRIAL(UGAIN, 300) * excess, TRIAL(UP, 800)) : std::clamp(TRIAL(GAIN, 80) * excess, -TRIAL(DOWN, 200), TRIAL(EARLY, -10));
+  step_ = excess > 0 && late ? std::min(TRIAL(UGAIN, 100) * std::min(excess, TRIAL(XMAX, 1)) * std::max(1.0, to_ms(took) / 67), TRIAL(UP, 2000)) : std::clamp(TRIAL(GAIN, 40) * excess, -TRIAL(DOWN, 200), TRIAL(EARLY, -10));
   // What it met came of the strain before it began, which may have been raised since.
   from_ = 0;
   for (const auto& [at, then] : past_) {
