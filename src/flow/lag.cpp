@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "flow/trial.h"
 namespace microtome::flow {
 namespace {
 
@@ -21,17 +22,24 @@ constexpr float kPercentPerFold = 6;   // A node's weight falls e-fold with so m
 Duration lag_bar(std::span<Duration> delays) {
   const auto quartile = delays.begin() + ((std::ssize(delays) - 1) * 3 / 4);
   std::ranges::nth_element(delays, quartile);
-  return *quartile + std::max(kLeastMargin, *quartile / 4);
+  const Duration upper = *quartile;
+  const auto lower = delays.begin() + ((std::ssize(delays) - 1) / 4);
+  std::ranges::nth_element(delays, lower);
+  return upper + std::max({kLeastMargin, upper / 4, std::chrono::duration_cast<Duration>((upper - *lower) * TRIAL(FENCE, 0))});
 }
 
 std::uint8_t lag_percent(Duration delay, Duration bar) {
   return static_cast<std::uint8_t>(std::clamp<std::int64_t>(100 * (delay - bar) / bar, 0, kMostPercent));
 }
 
-// It has no floor, so that of two slow holders the less slow one gets the work.
-float weight_for(float mean_lag_percent) {
-  if (mean_lag_percent <= kHarmlessPercent) return 1;
-  return std::exp((kHarmlessPercent - std::min<float>(mean_lag_percent, kMostPercent)) / kPercentPerFold);
+// It has no floor, so that of two slow holders the less slow one gets the work. Where all nodes have queues,
+// each lags now and then, and their means differ by chance. No holder is then better off, and a move would only
+// cost reads.
+float weight_for(float mean_lag_percent, float usual_percent) {
+  const float harmless = kHarmlessPercent + (TRIAL(USUAL, 2) * usual_percent);
+  if (TRIAL(NOLAG, 0) != 0) return 1;
+  if (mean_lag_percent <= harmless) return 1;
+  return std::exp(std::max<float>(harmless - mean_lag_percent, -kMostPercent) / kPercentPerFold);
 }
 
 float lag_left_after(Duration time) { return static_cast<float>(std::exp(-to_ms(time) / to_ms(kMemory))); }

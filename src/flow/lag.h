@@ -19,8 +19,9 @@ Duration lag_bar(std::span<Duration> delays);
 // The *lag* is the part of the bar by which a delay exceeded it.
 std::uint8_t lag_percent(Duration delay, Duration bar);
 
-// The part of its work that a node with this mean lag gets, beside a holder that has none.
-float weight_for(float mean_lag_percent);
+// The part of its work that a node with this mean lag gets, beside a holder that has none. `usual_percent`
+// is the median node's.
+float weight_for(float mean_lag_percent, float usual_percent = 0);
 
 // The part of a mean lag that is left after so long without news.
 float lag_left_after(Duration time);

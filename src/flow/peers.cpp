@@ -1,5 +1,7 @@
 #include "flow/peers.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
 #include <tuple>
@@ -7,6 +9,7 @@
 
 #include "wire/knock.h"
 
+#include "flow/trial.h"
 namespace microtome::flow {
 namespace {
 
@@ -83,9 +86,9 @@ void Peers::on_gap(Time began, Time now, Duration excused) {
   gap_ended_at_ = held_up_at_ = now;
 }
 
-void Peers::on_pong(Peer& peer, const wire::Pong& pong, Time now) {
+void Peers::on_pong(Peer& peer, const wire::Pong& pong, Time now) const {
   peer.revision = pong.revision;
-  peer.set_mean_lag(pong.mean_lag_percent);
+  set_mean_lag(peer, pong.mean_lag_percent);
   if (pong.number != 0) on_alive(peer, now - ((stamp_of(now) - pong.number) * 1ms));
 }
 
@@ -100,7 +103,7 @@ void Peers::on_queued(Peer& peer, Time now) {
 }
 
 void Peers::on_heard(Peer& peer, Time now) {
-  peer.heard_at = now;
+  peer.heard_at = heard_at_ = now;
   if (const auto probed_at = std::exchange(peer.probed_at, {})) peer.probe_took = now - *probed_at;
   peer.avoided = peer.refused = peer.choked = peer.mid_handshake = false;
   peer.mid_frame = true;
@@ -143,6 +146,18 @@ double Peers::others_wait_ms(const Peer& peer) const {
   return total / std::max(count, 1.0);
 }
 
+// What the others told has faded more, so only the nodes that were heard last count.
+float Peers::median_lag_percent() const {
+  absl::InlinedVector<float, 256> lags;
+  for (const Peer& peer : peers_) {
+    if (peer.heard_at > heard_at_ - kWatchInterval) lags.push_back(peer.mean_lag_percent);
+  }
+  if (lags.empty()) return 0;
+  auto* const median = lags.begin() + ((lags.size() - 1) / 2);
+  std::ranges::nth_element(lags, median);
+  return *median;
+}
+
 void Peers::on_answers(Peer& peer, float load, Duration read, Duration queued) {
   peer.queue_ms = std::max(peer.queue_ms, to_ms(queued));
   peer.disk_wait_ms = std::max(peer.disk_wait_ms, to_ms(read));
@@ -160,23 +175,23 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
   const double bearable_load =
       std::max(total_load_ / static_cast<double>(peers_.size()), kLoadMargin) + kLoadMargin;
   const auto cut = [&](float from, double to, double deepest) {
-    if (!worth_moving(waited, others_wait_ms(peer))) return;
+    if (TRIAL(NOCUT, 0) != 0 || !worth_moving(waited, others_wait_ms(peer))) return;
     peer.weight = std::max(kLeastWeight, static_cast<float>(from * std::max(to, deepest)));
     peer.cut_at = ended;
   };
   // Only an ask that was sent since the last cut shows whether that was enough. So one pause counts once.
   const bool is_news = sent >= peer.cut_at;
   const double read_ms = std::min(peer.disk_wait_ms, to_ms(waited));
-  if (is_news && read_ms >= to_ms(kSlowDisks) && read_ms >= kLagMargin * others_wait_ms(peer)) {
+  if (TRIAL(NODISK, 0) == 0 && is_news && read_ms >= to_ms(kSlowDisks) && read_ms >= kLagMargin * others_wait_ms(peer)) {
     // A client that waits this long makes few asks, and would forget each lesson before the next.
     cut(std::min(peer.weight, 1.0F), others_wait_ms(peer) / read_ms, kDeepestLoadCut);
     peer.slow_disks = true;
-  } else if (held && peer.load > bearable_load) {
+  } else if (TRIAL(NOLOAD, 0) == 0 && held && peer.load > bearable_load) {
     // Load is a mean over time and no lone event, so it gets no slack.
     const double demand = peer.load * (1 + (to_ms(*held) / to_ms(kDoubleLoad)));
     if (is_news || ended - peer.cut_at > kLoadInterval)
       cut(std::min(peer.weight, 1.0F), bearable_load / demand, kDeepestLoadCut);
-  } else if (is_news && (!held || to_ms(waited) > bearable_lag)) {
+  } else if (TRIAL(NOOWN, 0) == 0 && is_news && (!held || to_ms(waited) > bearable_lag)) {
     cut(peer.weight, held ? bearable_lag / to_ms(waited) : 0, kDeepestLagCut);
   }
   smooth(usual_wait_, waited);
@@ -242,8 +257,9 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
   const auto disk_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kDiskRecovery)));
   const float lag_left = lag_left_after(passed);
+  usual_lag_percent_ = median_lag_percent() * lag_left;
   for (Peer& peer : peers_) {
-    peer.set_mean_lag(peer.mean_lag_percent * lag_left);
+    set_mean_lag(peer, peer.mean_lag_percent * lag_left);
     peer.disk_wait_ms /= recovery;
     peer.queue_ms /= recovery;
     const auto left = static_cast<float>(to_ms(passed) / to_ms(kDeparture));

@@ -92,7 +92,6 @@ struct Peer {
     return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1});
   }
   void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
-  void set_mean_lag(float percent) { shared_weight = weight_for(mean_lag_percent = percent); }
 };
 
 class Peers {
@@ -112,7 +111,10 @@ class Peers {
   void set_uploading_since(Time time) { uploading_since_ = time; }
   void on_heard(Peer& peer, Time now);
   static void on_alive(Peer& peer, Time at) { peer.alive_at = std::max(peer.alive_at, at); }
-  static void on_pong(Peer& peer, const wire::Pong& pong, Time now);
+  void on_pong(Peer& peer, const wire::Pong& pong, Time now) const;
+  void set_mean_lag(Peer& peer, float percent) const {
+    peer.shared_weight = weight_for(peer.mean_lag_percent = percent, usual_lag_percent_);
+  }
   void on_queued(Peer& peer, Time now);
   void on_handshake(Peer& peer, Time now);
   void on_lost(Peer& peer, const Error& reason, Time now);
@@ -167,6 +169,7 @@ class Peers {
 
  private:
   Peer& add(NodeId id);
+  [[nodiscard]] float median_lag_percent() const;
   [[nodiscard]] double others_wait_ms(const Peer& peer) const;
   [[nodiscard]] bool may_yet_greet(const Peer& peer, const Deadline& deadline, Time now) const;
   // The time from which the request has waited for the node to show that it runs.
@@ -193,6 +196,8 @@ class Peers {
   Time uploading_since_ = Time::max();
   Time long_queue_at_;  // Some node last told of one.
   Time backlogged_at_;  // Some node's bytes were long on their way, so a silent one's may be too.
+  Time heard_at_;       // Any node.
+  float usual_lag_percent_ = 0;
   double total_load_ = 0;
   Duration usual_wait_ = kSilence / 8;  // A guess that is safe for a new client's handshakes.
   Duration usual_transit_ = usual_wait_;
