@@ -1,0 +1,70 @@
+#include "flow/turns.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "flow/pacer.h"
+#include "flow/trial.h"
+
+namespace microtome::flow {
+namespace {
+
+constexpr double kUnit = 1000;
+#define kSlack TRIAL(SLACK, 500)
+#define kMostStrain (kSlack + TRIAL(MOST, 2000))
+constexpr Duration kAveraging = 100ms;
+constexpr Duration kFresh = 500ms;
+#define kRound (TRIAL(ROUND, 30) * 1000)
+constexpr double kReturnMargin = 0.05;
+
+// Without news, nobody is known to be kept waiting.
+double faded(double strain, Duration age) {
+  return std::max(strain - (kUnit * std::max(to_ms(age - kFresh), 0.0) / to_ms(kFresh)), 0.0);
+}
+
+}  // namespace
+
+void MeanStrain::add(Strain proposal, Time now) {
+  const std::scoped_lock lock(mutex_);
+  if (now <= told_at_) return;
+  const Duration passed = now - std::exchange(told_at_, now);
+  strain_ = faded(strain_, passed);
+  const double part = 1 - std::exp(-to_ms(std::min(passed, kAveraging)) / to_ms(kAveraging));
+  strain_ += part * (std::min<double>(proposal, kMostStrain) - strain_);
+}
+
+Strain MeanStrain::get(Time now) const {
+  const std::scoped_lock lock(mutex_);
+  return static_cast<Strain>(std::lround(faded(strain_, now - told_at_)));
+}
+
+double Turn::strain(Time now) const { return faded(strain_, now - heard_at_); }
+
+void Turn::hear(Strain strain, Time now) {
+  const double part = now - heard_at_ > kFresh ? 1 : TRIAL(HEAR, 0.125);
+  strain_ += part * (std::min<double>(strain, kMostStrain) - strain_);
+  heard_at_ = now;
+}
+
+void Turn::on_slice(Duration took, Duration queued, Time now) {
+  stepped_at_ = now;
+  const double excess = std::log((to_ms(queued) + TRIAL(FLOOR, 3)) / TRIAL(AIM, 30));
+  const bool late = to_ms(took) > TRIAL(LATE, 150);
+  step_ = std::clamp(TRIAL(GAIN, 100) * excess, -TRIAL(DOWN, 200), late ? TRIAL(UP, 250) : TRIAL(EARLY, -20));
+  if (late && strain(now) > kSlack) step_ = std::max(step_, TRIAL(HOLD, 50));
+}
+
+std::optional<Strain> Turn::proposal(Time now) const {
+  if (now - stepped_at_ > 2 * kFresh) return std::nullopt;
+  return static_cast<Strain>(std::lround(std::clamp(strain(now) + step_, 0.0, kMostStrain)));
+}
+
+bool Turn::is_out(Time now) {
+  const double admitted = std::exp((kSlack - strain(now)) / kUnit);
+  const double rank =
+      std::fmod(to_ms(now.time_since_epoch()) + static_cast<double>(mix64(seed_) >> 40), kRound) / kRound;
+  return out_ = admitted < 1 && rank + (out_ ? kReturnMargin : 0) > admitted;
+}
+
+}  // namespace microtome::flow
