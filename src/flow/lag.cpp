@@ -39,7 +39,7 @@ float weight_for(float mean_lag_percent, float usual_percent) {
   const float harmless = kHarmlessPercent + (TRIAL(USUAL, 2) * usual_percent);
   if (TRIAL(NOLAG, 0) != 0) return 1;
   if (mean_lag_percent <= harmless) return 1;
-  return std::exp(std::max<float>(harmless - mean_lag_percent, -kMostPercent) / kPercentPerFold);
+  return std::exp(std::max<float>(harmless - mean_lag_percent, -kMostPercent) / (kPercentPerFold + TRIAL(FOLD, 0) * usual_percent));
 }
 
 float lag_left_after(Duration time) { return static_cast<float>(std::exp(-to_ms(time) / to_ms(kMemory))); }

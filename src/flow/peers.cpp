@@ -136,6 +136,16 @@ bool Peers::worth_moving(Duration waited, double wait_ms) { return to_ms(waited)
 
 // The mean of the nodes that have been heard about as lately.
 double Peers::others_wait_ms(const Peer& peer) const {
+  if (TRIAL(OTHERS, 0) != 0) {
+    absl::InlinedVector<double, 256> waits;
+    for (const Peer& other : peers_) {
+      if (&other != &peer && other.heard_at >= peer.heard_at - kRecovery) waits.push_back(other.wait_ms());
+    }
+    if (waits.empty()) return 0;
+    auto* const chosen = waits.begin() + (waits.size() * static_cast<std::size_t>(TRIAL(OTHERS, 0)) / 100);
+    std::ranges::nth_element(waits, chosen);
+    return *chosen;
+  }
   double total = 0;
   double count = 0;
   for (const Peer& other : peers_) {
@@ -153,7 +163,7 @@ float Peers::median_lag_percent() const {
     if (peer.heard_at > heard_at_ - kWatchInterval) lags.push_back(peer.mean_lag_percent);
   }
   if (lags.empty()) return 0;
-  auto* const median = lags.begin() + ((lags.size() - 1) / 2);
+  auto* const median = lags.begin() + ((lags.size() - 1) * static_cast<std::size_t>(TRIAL(LAGPCT, 50)) / 100);
   std::ranges::nth_element(lags, median);
   return *median;
 }
@@ -191,7 +201,7 @@ void Peers::on_ask_ended(Peer& peer, Duration sent, Duration ended, std::optiona
     const double demand = peer.load * (1 + (to_ms(*held) / to_ms(kDoubleLoad)));
     if (is_news || ended - peer.cut_at > kLoadInterval)
       cut(std::min(peer.weight, 1.0F), bearable_load / demand, kDeepestLoadCut);
-  } else if (TRIAL(NOOWN, 0) == 0 && is_news && (!held || to_ms(waited) > bearable_lag)) {
+  } else if (TRIAL(NOOWN, 0) == 0 && is_news && (!held || to_ms(waited) - (TRIAL(OFFDISK, 0) * read_ms) > bearable_lag)) {
     cut(peer.weight, held ? bearable_lag / to_ms(waited) : 0, kDeepestLagCut);
   }
   smooth(usual_wait_, waited);

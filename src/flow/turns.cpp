@@ -45,19 +45,26 @@ void Turn::hear(Strain strain, Time now) {
   const double part = now - heard_at_ > kFresh ? 1 : TRIAL(HEAR, 0.125);
   strain_ += part * (std::min<double>(strain, kMostStrain) - strain_);
   heard_at_ = now;
+  if (past_.empty() || now - past_.back().first > 30ms) past_.emplace_back(now, strain_);
+  if (past_.size() > 100) past_.pop_front();
 }
 
-void Turn::on_slice(Duration took, Duration queued, Time now) {
+void Turn::on_slice(Duration took, Duration queued, bool paced, Time now) {
   stepped_at_ = now;
-  const double excess = std::log((to_ms(queued) + TRIAL(FLOOR, 3)) / TRIAL(AIM, 30));
-  const bool late = to_ms(took) > TRIAL(LATE, 150);
-  step_ = std::clamp(TRIAL(GAIN, 100) * excess, -TRIAL(DOWN, 200), late ? TRIAL(UP, 250) : TRIAL(EARLY, -20));
-  if (late && strain(now) > kSlack) step_ = std::max(step_, TRIAL(HOLD, 50));
+  const double excess = std::log((to_ms(queued) + TRIAL(FLOOR, 3)) / TRIAL(AIM, 50));
+  const bool late = paced || to_ms(took) > TRIAL(LATE, 150);
+  step_ = excess > 0 && late ? std::min(TRIAL(UGAIN, 300) * excess, TRIAL(UP, 800)) : std::clamp(TRIAL(GAIN, 80) * excess, -TRIAL(DOWN, 200), TRIAL(EARLY, -10));
+  // What it met came of the strain before it began, which may have been raised since.
+  from_ = 0;
+  for (const auto& [at, then] : past_) {
+    if (at <= now - took - std::chrono::duration_cast<Duration>(TRIAL(BACK, 0) * 1ms) || &at == &past_.front().first) from_ = then;
+  }
 }
 
 std::optional<Strain> Turn::proposal(Time now) const {
   if (now - stepped_at_ > 2 * kFresh) return std::nullopt;
-  return static_cast<Strain>(std::lround(std::clamp(strain(now) + step_, 0.0, kMostStrain)));
+  const double wanted = step_ > 0 && TRIAL(SMITH, 1) != 0 ? std::clamp(from_ + step_, strain(now), strain(now) + step_) : strain(now) + step_;
+  return static_cast<Strain>(std::lround(std::clamp(wanted, 0.0, kMostStrain)));
 }
 
 bool Turn::is_out(Time now) {

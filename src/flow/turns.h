@@ -8,6 +8,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <mutex>
 #include <optional>
 
@@ -37,7 +38,7 @@ class Turn {
 
   void hear(Strain strain, Time now);
   // A slice that was asked for in turn has ended. `queued` is how long most of its nodes kept it waiting.
-  void on_slice(Duration took, Duration queued, Time now);
+  void on_slice(Duration took, Duration queued, bool paced, Time now);
   [[nodiscard]] std::optional<Strain> proposal(Time now) const;
   [[nodiscard]] bool is_out(Time now);
 
@@ -48,6 +49,8 @@ class Turn {
   double strain_ = 0;
   Time heard_at_;
   double step_ = 0;
+  double from_ = 0;
+  std::deque<std::pair<Time, double>> past_;
   Time stepped_at_;
   bool out_ = false;
 };

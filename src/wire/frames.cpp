@@ -162,6 +162,7 @@ void Ask::append(Bytes& out, std::uint32_t id, Mode mode, const Order& order,
   out.put(remarks.dropped);
   out.put(spreading.threshold);
   put_text(out, text_of(std::as_bytes(std::span(spreading.lenders))));
+  out.put(static_cast<std::uint16_t>(remarks.strain ? *remarks.strain + 1 : 0));
   out.patch(block, static_cast<std::uint32_t>(out.size() - block - sizeof(std::uint32_t)));
   out.append(std::as_bytes(extents));
 }
@@ -179,6 +180,7 @@ Result<Ask> Ask::parse(ByteView body) {
   ask.remarks.dropped = block.get<std::uint16_t>();
   ask.spreading.threshold = block.get<std::uint32_t>();
   const ByteView lenders = bytes_of(get_text(block));
+  if (const auto strain = block.get<std::uint16_t>(); strain > 0) ask.remarks.strain = strain - 1;
   if (!in.ok() || in.rest().size() % sizeof(ExtentId) != 0) return malformed();
   ask.extents.resize(in.rest().size() / sizeof(ExtentId));
   std::copy_n(in.rest().data(), in.rest().size(), std::as_writable_bytes(std::span(ask.extents)).data());

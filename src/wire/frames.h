@@ -116,6 +116,7 @@ struct Remarks {
   std::uint16_t dropped = 0;
   std::optional<std::uint8_t>
       lag_percent{};  // Of the node's asks since the last such remark. See flow::MeanLag.
+  std::optional<std::uint16_t> strain{};  // As its viewer proposes it. See flow::MeanStrain.
 };
 
 // Some of a job's extents, put to one node. It is also the credit: the node sends one answer for each and no
@@ -154,7 +155,8 @@ struct Answers {
   std::uint32_t read_us = 0;     // The start of that time, until its extents were read. 0 if all were cached.
   std::uint32_t queued_us = 0;   // How long the ask lay in the socket, and then waited for its latest turn.
   std::uint32_t popularity = 0;  // Of the ask. See Spreading.
-  std::uint32_t mean_lag_percent = 0;  // Of what all clients have told the node. See flow::MeanLag.
+  std::uint16_t mean_lag_percent = 0;  // Of what all clients have told the node. See flow::MeanLag.
+  std::uint16_t strain = 0;            // Likewise. See flow::MeanStrain.
 
   static Result<Answers> parse(ByteView body);
 };

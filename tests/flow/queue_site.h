@@ -9,6 +9,7 @@
 #include <random>
 
 #include "flow/gather.h"
+#include "flow/trial.h"
 
 namespace microtome::flow::queues {
 
@@ -18,6 +19,10 @@ inline constexpr NodeId kNodes = 240;
 inline constexpr ExtentId kUnits = 64;  // In a slice. Each lies on its own pair of nodes.
 inline constexpr ExtentId kUnitExtents = 8;
 inline constexpr ExtentId kColumns = kUnits * kUnitExtents;
+// A coarse picture has a sixteenth of the pixels, and a little more of the extents. They are four times as deep.
+inline constexpr ExtentId kCoarseUnits = 6;
+inline constexpr ExtentId kCoarseUnitExtents = 6;
+inline constexpr ExtentId kCoarseViewers = 1024;  // Their extents are those of viewers from here on.
 inline constexpr ExtentId kLayers = 4096;
 inline constexpr std::size_t kTileBytes = 8 * kKiB;
 inline constexpr Duration kFrame = 66'667us;
@@ -43,8 +48,9 @@ class Site {
     Time asked_at;
     Duration took = Duration::max();
     bool whole = false;
+    bool coarse = false;
 
-    [[nodiscard]] Duration wait() const { return whole ? took : Duration::max(); }
+    [[nodiscard]] Duration wait() const { return whole && !coarse ? took : Duration::max(); }
   };
   // Of the slices that were asked for in some span.
   struct Score {
@@ -55,6 +61,8 @@ class Site {
     double p99_ms = 0;  // A slice that was dropped is infinitely late.
     double slowest_end_ms = 0;
     std::size_t dropped = 0;
+    std::size_t coarse = 0;     // They count as late in all of the above.
+    double least_pictures = 1;  // The least part of any viewer's requests that got some picture on time.
   };
 
   Site(std::uint64_t seed, const Hardware& hardware)
@@ -63,6 +71,9 @@ class Site {
   }
 
   bool supersedes = true;
+  bool takes_turns = false;
+  std::size_t moved_extents = 0;  // Asked of second holders.
+  std::size_t asked_extents = 0;
   std::size_t told_drops = 0;
   std::size_t boxes_read = 0;
 
@@ -87,6 +98,9 @@ class Site {
       nodes_[id].by_use.clear();
     }
   }
+  // Its thread takes so many times as long.
+  void slow_down(NodeId id, double factor) { nodes_[id].slowness = factor; }
+  [[nodiscard]] Strain strain() const { return nodes_.back().strain.get(now_); }
   void kill(NodeId id) {
     nodes_[id].dead = true;
     for (Viewer& viewer : viewers_) viewer.gather.on_lost(id, {Code::unavailable, "closed"}, now_);
@@ -114,13 +128,19 @@ class Site {
     Score score;
     std::vector<Duration> waits;
     std::map<std::size_t, double> timely;
+    std::map<std::size_t, std::pair<double, double>> pictures;  // Timely, and asked for.
     for (const Outcome& each : outcomes) {
       if (each.asked_at < span.first || each.asked_at >= span.second) continue;
       waits.push_back(each.wait());
       timely[each.viewer] += each.wait() <= kTimely ? 1 : 0;
+      pictures[each.viewer].first += each.whole && each.took <= kTimely ? 1 : 0;
+      ++pictures[each.viewer].second;
+      score.coarse += each.coarse ? 1 : 0;
       score.dropped += each.whole ? 0 : 1;
       score.slowest_end_ms = std::max(score.slowest_end_ms, to_ms(each.took));
     }
+    for (const auto& [viewer, counts] : pictures)
+      score.least_pictures = std::min(score.least_pictures, counts.first / counts.second);
     std::ranges::sort(waits);
     const double seconds = to_ms(span.second - span.first) / 1000;
     const auto all_timely = static_cast<double>(std::ranges::upper_bound(waits, kTimely) - waits.begin());
@@ -144,12 +164,14 @@ class Site {
     double stolen = 0;
   };
   struct Viewer : Port, Machine {
-    Viewer(std::size_t number, std::uint64_t seed) : id(number), gather(*this, {.seed = seed}) {}
+    Viewer(std::size_t number, std::uint64_t seed) : id(number), gather(*this, {.seed = seed}), turn(std::make_shared<Turn>(seed)) {}
     Bytes& outbox(NodeId node) override { return unsent[node]; }
     void redial(NodeId /*node*/, Dial /*purpose*/) override {}
 
     std::size_t id;
     Gather gather;
+    std::shared_ptr<Turn> turn;
+    std::shared_ptr<Pacer> coarse_pacer = std::make_shared<Pacer>();
     std::map<NodeId, Bytes> unsent;
     std::array<Time, kNodes> connected_at{};
     Time link_free_at;
@@ -173,35 +195,41 @@ class Site {
     Time link_free_at;
     Time lobby_free_at;
     double load = 0;
+    double slowness = 1;
+    MeanLag mean_lag;
+    MeanStrain strain;
     std::deque<AskPtr> reading;  // They take turns at the disk.
     std::list<ExtentId> by_use;
     boost::unordered_flat_map<ExtentId, std::list<ExtentId>::iterator> cached;
   };
 
+  static Route route_of(ExtentId extent) {
+    const ExtentId unit = extent / kLayers / kUnitExtents;
+    const std::uint64_t hash = mix64(unit);
+    // Loads differ by about a tenth from node to node, as they do at full size.
+    const auto first = static_cast<NodeId>((hash % 8 == 0 ? hash >> 8 : unit) % kNodes);
+    return {{first, static_cast<NodeId>((first + 1 + (hash >> 32) % (kNodes - 1)) % kNodes)}, unit};
+  }
+
   class Slice : public Job {
    public:
-    Slice(const Site& site, const Viewer& viewer, std::function<void(const Result<>&)> done)
+    Slice(const Site& site, const Viewer& viewer, bool coarse, std::function<void(const Result<>&)> done)
         : site_(site), done_(std::move(done)) {
       answer_cost = 20 * kKiB;
-      memory_bytes = kColumns * answer_cost;
       deadline = {site.now_};
       for (ExtentId column = 0; column < kColumns; ++column) {
+        if (coarse && (column / kUnitExtents >= kCoarseUnits || column % kUnitExtents >= kCoarseUnitExtents)) continue;
         const auto layer =
-            static_cast<ExtentId>(viewer.depth + (static_cast<double>(mix64(column) % 31) / 31));
-        extents_.push_back((((viewer.id * kColumns) + column) * kLayers) + (layer % kLayers));
+            static_cast<ExtentId>((viewer.depth / (coarse ? 4 : 1)) + (static_cast<double>(mix64(column) % 31) / 31));
+        const std::size_t owner = viewer.id + (coarse ? kCoarseViewers : 0);
+        extents_.push_back((((owner * kColumns) + column) * kLayers) + (layer % kLayers));
       }
+      memory_bytes = extents_.size() * answer_cost;
     }
     std::vector<ExtentId> split() override { return extents_; }
     [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> extents) const override {
       std::vector<Route> routes;
-      for (const ExtentId extent : extents) {
-        const ExtentId unit = extent / kLayers / kUnitExtents;
-        const std::uint64_t hash = mix64(unit);
-        // Loads differ by about a tenth from node to node, as they do at full size.
-        const auto first = static_cast<NodeId>((hash % 8 == 0 ? hash >> 8 : unit) % kNodes);
-        routes.push_back(
-            {{first, static_cast<NodeId>((first + 1 + (hash >> 32) % (kNodes - 1)) % kNodes)}, unit});
-      }
+      for (const ExtentId extent : extents) routes.push_back(route_of(extent));
       return routes;
     }
     [[nodiscard]] std::span<const NodeId> nodes() const override { return site_.ids_; }
@@ -245,18 +273,22 @@ class Site {
     viewer.depth += random_() % 170 == 0 ? 5 : viewer.speed;
     viewer.asks_at += std::chrono::duration_cast<Duration>(kFrame * uniform(0.9, 1.1));
     Outcome& outcome = outcomes.emplace_back(viewer.id, now_);
-    auto slice = std::make_unique<Slice>(*this, viewer, [this, &outcome](const Result<>& result) {
+    outcome.coarse = takes_turns && viewer.turn->is_out(now_);
+    auto slice = std::make_unique<Slice>(*this, viewer, outcome.coarse, [this, &outcome](const Result<>& result) {
       outcome.took = now_ - outcome.asked_at;
       outcome.whole = result.has_value();
     });
     slice->watched = supersedes;
+    if (takes_turns) slice->turn = viewer.turn;
+    slice->in_turn = takes_turns && !outcome.coarse;
+    if (outcome.coarse) slice->pacer = viewer.coarse_pacer;
     if (supersedes) slice->replaced = [&viewer, number = ++viewer.asked] { return viewer.asked > number; };
     viewer.gather.start(std::move(slice));
   }
 
   void read_box(Viewer& reader) {
     reader.depth += 5;
-    auto box = std::make_unique<Slice>(*this, reader, [this, &reader](const Result<>&) {
+    auto box = std::make_unique<Slice>(*this, reader, false, [this, &reader](const Result<>&) {
       ++boxes_read;
       read_box(reader);
     });
@@ -304,7 +336,12 @@ class Site {
 
   void look_up(const AskPtr& ask) {
     Node& node = nodes_[ask->node];
-    told_drops += ask->frame.remarks.dropped;
+    const wire::Remarks& remarks = ask->frame.remarks;
+    told_drops += remarks.dropped;
+    if (remarks.lag_percent && TRIAL(SIMLAG, 1) != 0) node.mean_lag.add(*remarks.lag_percent, now_);
+    if (remarks.strain) node.strain.add(*remarks.strain, now_);
+    asked_extents += ask->frame.extents.size();
+    moved_extents += std::ranges::count_if(ask->frame.extents, [&](ExtentId extent) { return route_of(extent).holders[0] != ask->node; });
     if (hardware_.cache_extents == 0) return cut(ask);
     for (const ExtentId extent : ask->frame.extents) {
       const auto [entry, missed] = node.cached.try_emplace(extent);
@@ -335,7 +372,7 @@ class Site {
     const std::vector ready(left.begin() + static_cast<std::ptrdiff_t>(ask->unread), left.end());
     left.resize(ask->unread);
     ask->answered_at = now_;
-    const Duration work = hardware_.thread * std::ssize(ready);
+    const Duration work = std::chrono::duration_cast<Duration>(hardware_.thread * std::ssize(ready) * node.slowness);
     const Duration idle = std::max(now_ - node.thread_free_at, Duration{});
     node.load = 1 - ((1 - (node.load * std::exp(-to_ms(idle) / 100))) * std::exp(-to_ms(work) / 100));
     const Time cut_at = occupy(node.thread_free_at, work);
@@ -345,7 +382,8 @@ class Site {
                              .busy_percent = static_cast<std::uint16_t>(100 * node.load),
                              .held_us = micros(cut_at - ask->came_at),
                              .read_us = micros(now_ - ask->came_at),
-                             .queued_us = micros(cut_at - work - now_)};
+                             .queued_us = micros(cut_at - work - now_),
+ .mean_lag_percent = node.mean_lag.percent(now_), .strain = node.strain.get(now_)};
     events_.emplace(cut_at, [this, ask, head, ready] {
       Bytes body;
       body.put(head);
