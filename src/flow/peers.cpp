@@ -163,7 +163,7 @@ float Peers::median_lag_percent() const {
     if (peer.heard_at > heard_at_ - kWatchInterval) lags.push_back(peer.mean_lag_percent);
   }
   if (lags.empty()) return 0;
-  auto* const median = lags.begin() + ((lags.size() - 1) * static_cast<std::size_t>(TRIAL(LAGPCT, 50)) / 100);
+  auto* const median = lags.begin() + ((lags.size() - 1) * static_cast<std::size_t>(std::clamp(100 * total_load_ / static_cast<double>(peers_.size()), 50.0, TRIAL(LAGPCT, 50))) / 100);
   std::ranges::nth_element(lags, median);
   return *median;
 }
