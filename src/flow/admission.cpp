@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "flow/run.h"
+#include "flow/trial.h"
 
 namespace microtome::flow {
 namespace {
@@ -18,6 +19,7 @@ constexpr std::ptrdiff_t kNearlyAllLinks =
 constexpr std::size_t kFewNodes = 32;  // Among so few, an overload's whole queue can gather at one.
 constexpr float kBusyLoad = 0.5F;
 constexpr float kFullLoad = 0.75F;
+constexpr std::uint64_t kVotes = 4;  // The nodes that are sent each vote.
 constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
 
 struct Running {
@@ -58,6 +60,14 @@ bool Gather::drop_late_jobs() {
       }
       dropped = dropped || run->outcome.has_value();
     }
+  }
+  // One that has begun would keep the window from the coarse pictures that follow it.
+  for (const auto& [id, run] : active_) {
+    const Job& job = *run->job;
+    if (run->outcome || !job.in_turn || run->held() || now_ - job.deadline.asked_at <= kTimely) continue;
+    if (!job.replaced || !job.replaced() || !job.turn->is_out(now_)) continue;
+    run->fail({Code::superseded, "the cluster is busy, and a newer request took its place"});
+    dropped = true;
   }
   return dropped;
 }
@@ -130,6 +140,30 @@ std::uint64_t Gather::own_bytes(const Job& job) const {
   return job.pacer->received_bytes + background_bytes_;
 }
 
+// A viewer votes at a steady pace however long its slices take, or those who are stuck would have no say. For
+// a slice that is still out only the nodes' own word counts, since the client's link may be what is slow.
+void Gather::vote(const Run& run) {
+  const Job& job = *run.job;
+  if (!job.in_turn || !job.turn->vote_due(now_) || job.nodes().empty()) return;
+  std::vector<AskSample> asks = run.samples;
+  for (AskSample& ask : asks) ask.waited = std::max(ask.queued, ask.read);
+  for (const AskId id : run.asks) {
+    const auto open = asks_.find(id);
+    if (open == asks_.end()) continue;
+    const Peer& peer = *open->second->peer;
+    const auto told = std::chrono::duration_cast<Duration>(peer.wait_ms() * 1ms);
+    asks.push_back({.node = peer.id, .waited = std::min(told, now_ - open->second->sent_at)});
+  }
+  keep_slowest_of_each_node(asks);
+  const Duration queued = asks.empty() ? 0s : percentile(asks, static_cast<std::ptrdiff_t>(TRIAL(PCT, 95)), &AskSample::waited);
+  const std::optional<Strain> strain = job.turn->vote({now_ - job.deadline.asked_at, queued}, now_);
+  for (std::uint64_t k = 0; strain && k < kVotes; ++k) {
+    const std::uint64_t lot = mix64(mix64(options_.seed + k) + now_.time_since_epoch().count() + run.id);
+    const Peer& peer = peers_[job.nodes()[lot % job.nodes().size()]];
+    if (peer.in_reach() && peer.heard_at != Time()) port_.outbox(peer.id).append(wire::number_frame(wire::Kind::vote, *strain).view());
+  }
+}
+
 void Gather::tell_pacer(Run& run) {
   if (run.samples.empty() || !run.outcome.value_or(Result<>())) return;
   const Job& job = *run.job;
@@ -147,8 +181,6 @@ void Gather::tell_pacer(Run& run) {
   const float load = percentile(run.samples, 50, &AskSample::load);
   const bool all_busy = job.pacer->congested(now_) || load >= kBusyLoad;
   const Duration at_nodes = percentile(run.samples, all_busy ? tail : kMost, &AskSample::queued);
-  const Duration transit = percentile(run.samples, kNearlyAllLinks, &AskSample::transit) -
-                           std::max(distance, kSlowStartTrips * peers_.round_trip());
   // A small window releases a job in several rounds, and an ask waits only for the bytes of its own.
   const double round =
       to_ms(percentile(run.samples, 100, &AskSample::waited)) / to_ms(now_ - run.begun_at + 1us);
@@ -158,10 +190,19 @@ void Gather::tell_pacer(Run& run) {
   const Arrivals::Cost cost =
       arrivals_.measure(run.begun_at, std::clamp(job.pacer->running, 1UZ, kLeastRunning));
   const double own_ms = (bytes + 1) * (job.watched ? cost.least_ms : cost.latest_ms);
-  const auto in_network = std::chrono::duration_cast<Duration>(1ms * std::max(to_ms(transit) - own_ms, 0.0));
+  const auto in_network = [&](std::ptrdiff_t percent) {
+    const Duration transit = percentile(run.samples, percent, &AskSample::transit) -
+                             std::max(distance, kSlowStartTrips * peers_.round_trip());
+    return std::chrono::duration_cast<Duration>(1ms * std::max(to_ms(transit) - own_ms, 0.0));
+  };
+  if (job.in_turn) {
+    const auto most = static_cast<std::ptrdiff_t>(TRIAL(PCT, 95));
+    const Duration in_nodes = std::max(percentile(run.samples, most, &AskSample::queued), percentile(run.samples, most, &AskSample::read));
+    job.turn->on_slice_ended({now_ - job.deadline.asked_at, in_nodes + in_network(most), job.pacer->congested(now_)}, now_);
+  }
   job.pacer->on_job_ended({.begun_at = run.begun_at,
                            .ended_at = now_,
-                           .queued = at_nodes + in_network,
+                           .queued = at_nodes + in_network(kNearlyAllLinks),
                            .read = job.watched ? percentile(run.samples, kMost, &AskSample::read) : 0s,
                            .nodes_full = load >= kFullLoad,
                            .lot = mix64(options_.seed + run.id)});
