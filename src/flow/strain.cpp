@@ -15,7 +15,7 @@ constexpr double kUnit = 1000;
 #define kMostStrain (kSlack + TRIAL(MOST, 2000))
 constexpr Duration kAveraging = 100ms;
 constexpr Duration kFresh = 500ms;
-#define kRound (TRIAL(ROUND, 30) * 1000)
+#define kRound (TRIAL(ROUND, 40) * 1000)
 constexpr double kReturnMargin = 0.05;
 
 // Without news, nobody is known to be kept waiting.
@@ -25,27 +25,30 @@ double faded(double strain, Duration age) {
 
 }  // namespace
 
-void MeanStrain::add(Strain proposal, Time now) {
+void MeanStrain::add(Strain proposal, double disks_busy_s, Time now) {
   const std::scoped_lock lock(mutex_);
   if (now <= told_at_) return;
   const Duration passed = now - std::exchange(told_at_, now);
+  const double busy = (disks_busy_s - std::exchange(disks_busy_s_, disks_busy_s)) * 1000 / to_ms(passed);
+  disks_busy_ += (1 - std::exp(-to_ms(passed) / 300)) * (busy - disks_busy_);
   strain_ = faded(strain_, passed);
   const double part = 1 - std::exp(-to_ms(std::min(passed, kAveraging)) / to_ms(kAveraging));
   strain_ += part * (std::min<double>(proposal, kMostStrain) - strain_);
 }
 
-Strain MeanStrain::get(Time now) const {
+Poll MeanStrain::get(Time now) const {
   const std::scoped_lock lock(mutex_);
-  return static_cast<Strain>(std::lround(faded(strain_, now - told_at_)));
+  return {static_cast<Strain>(std::lround(faded(strain_, now - told_at_))), static_cast<std::uint8_t>(100 * std::clamp(disks_busy_, 0.0, 1.0))};
 }
 
 double Turn::strain(Time now) const { return now - heard_at_ < 5s ? strain_ : 0; }
 
-void Turn::hear(Strain strain, Time now) {
+void Turn::hear(const Poll& poll, Time now) {
   const double part = now - heard_at_ > kFresh ? 1 : TRIAL(HEAR, 0.0625) + std::min(0.5, to_ms(now - heard_at_) / 200);
-  strain_ += part * (std::min<double>(strain, kMostStrain) - strain_);
+  strain_ += part * (std::min<double>(poll.strain, kMostStrain) - strain_);
+  disks_busy_ += part * ((poll.disks_busy_percent / 100.0) - disks_busy_);
   heard_at_ = now;
-  if (static Time shown; TRIAL(SHOW, 0) != 0 && now - shown > 500ms) shown = now, std::fprintf(stderr, "%.0f ", strain_);
+  if (static Time shown; TRIAL(SHOW, 0) != 0 && now - shown > 500ms) shown = now, std::fprintf(stderr, "%.0f/%.0f ", strain_, 100 * disks_busy_);
 }
 
 void Turn::on_slice_ended(const Ordeal& slice, Time now) {
@@ -57,11 +60,12 @@ void Turn::on_slice_ended(const Ordeal& slice, Time now) {
 std::optional<Strain> Turn::vote(const Ordeal& waiting, Time now) {
   votes_at_ = now + 60ms;
   if (now - heard_at_ > 2 * kFresh) return std::nullopt;
-  const auto step_for = [](const Ordeal& slice) {
+  const auto step_for = [this](const Ordeal& slice) {
     const double excess = std::log((to_ms(slice.queued) + TRIAL(FLOOR, 3)) / TRIAL(AIM, 50));
     const bool late = slice.paced || to_ms(slice.age) > TRIAL(LATE, 150);
-    if (excess > 0 && late) return std::min(TRIAL(UGAIN, 200) * excess, TRIAL(UP, 600));
-    return std::clamp(-TRIAL(GAIN, 40) * std::pow(std::max(-excess, 0.0), TRIAL(POW, 1)), -TRIAL(DOWN, 250), TRIAL(EARLY, -10));
+    if (excess > 0 && late) return std::min(TRIAL(UGAIN, 150) * excess, TRIAL(UP, 450));
+    const double room = strain_ < kSlack ? 1 : std::clamp((TRIAL(FULL, 0.65) - disks_busy_) / TRIAL(SPAN, 0.35), 0.0, 1.0);
+    return std::clamp(TRIAL(GAIN, 100) * excess * std::pow(room, TRIAL(POW, 1)), -TRIAL(DOWN, 250), TRIAL(EARLY, -10));
   };
   const bool known = now - ended_at_ < 2 * kFresh;
   const double running = step_for(waiting);
@@ -70,7 +74,7 @@ std::optional<Strain> Turn::vote(const Ordeal& waiting, Time now) {
   const double step = by_running ? running : step_for(last_);
   if (step < 0 && strain_ < 50) return std::nullopt;
   const double from = by_running ? strain_after_last_ : strain_before_last_;
-  const double smith = TRIAL(SMITH, 0);
+  const double smith = TRIAL(SMITH, 2);
   const double wanted = step > 0 && smith != 0 && known ? std::clamp(from + smith * step, strain_, strain_ + step) : strain_ + step;
   return static_cast<Strain>(std::lround(std::clamp(wanted, 0.0, kMostStrain)));
 }

@@ -18,16 +18,25 @@ namespace microtome::flow {
 // Past some slack, the part of the viewers who are in turn falls e-fold with each 1,000.
 using Strain = std::uint16_t;
 
+// What a node tells in each answer.
+struct Poll {
+  Strain strain = 0;
+  std::uint8_t disks_busy_percent = 0;  // Only known while viewers vote.
+};
+
 // The votes that one node has lately had. Thread-safe.
 class MeanStrain {
  public:
-  void add(Strain vote, Time now);
-  [[nodiscard]] Strain get(Time now) const;
+  // `disks_busy_s` is for how long the node's mean disk has worked so far.
+  void add(Strain vote, double disks_busy_s, Time now);
+  [[nodiscard]] Poll get(Time now) const;
 
  private:
   mutable std::mutex mutex_;
   Time told_at_;
-  double strain_ = 0;  // At that time.
+  double strain_ = 0;  // This and the rest are as at that time.
+  double disks_busy_s_ = 0;
+  double disks_busy_ = 0;
 };
 
 // How a slice has fared, or is faring.
@@ -42,7 +51,7 @@ class Turn {
  public:
   explicit Turn(std::uint64_t seed) : seed_(seed) {}
 
-  void hear(Strain strain, Time now);
+  void hear(const Poll& poll, Time now);
   [[nodiscard]] bool is_out(Time now);
 
   // These are for slices that were asked for in turn.
@@ -56,6 +65,7 @@ class Turn {
 
   const std::uint64_t seed_;
   double strain_ = 0;
+  double disks_busy_ = 0;
   Time heard_at_;
   Ordeal last_;
   Time ended_at_;

@@ -26,7 +26,7 @@ class SessionHost {
   virtual void on_lag(std::uint8_t /*percent*/) {}
   [[nodiscard]] virtual std::uint8_t mean_lag_percent() const { return 0; }
   // See flow::MeanStrain, likewise.
-  [[nodiscard]] virtual std::uint16_t strain() const { return 0; }
+  [[nodiscard]] virtual flow::Poll poll() const { return {}; }
   // Null if it casts no rays.
   [[nodiscard]] virtual const RayHost* ray_host() const { return nullptr; }
   // See TileService::NameCheck.

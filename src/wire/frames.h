@@ -155,8 +155,9 @@ struct Answers {
   std::uint32_t read_us = 0;     // The start of that time, until its extents were read. 0 if all were cached.
   std::uint32_t queued_us = 0;   // How long the ask lay in the socket, and then waited for its latest turn.
   std::uint32_t popularity = 0;  // Of the ask. See Spreading.
-  std::uint16_t mean_lag_percent = 0;  // Of what all clients have told the node. See flow::MeanLag.
-  std::uint16_t strain = 0;            // Likewise. See flow::MeanStrain.
+  std::uint8_t mean_lag_percent = 0;  // Of what all clients have told the node. See flow::MeanLag.
+  std::uint8_t disks_busy_percent = 0;  // This and the next are a flow::Poll.
+  std::uint16_t strain = 0;
 
   static Result<Answers> parse(ByteView body);
 };
