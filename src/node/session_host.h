@@ -1,6 +1,7 @@
 // What a client's session on a node needs of its connection and thread.
 #pragma once
 
+#include "flow/strain.h"
 #include "wire/frames.h"
 
 namespace microtome::node {

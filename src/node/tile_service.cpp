@@ -98,7 +98,7 @@ class SocketSession : public wire::Session, SessionHost {
   [[nodiscard]] const RayHost* ray_host() const override { return &rays_; }
   void on_lag(std::uint8_t percent) override { reports_.lag.add(percent, now()); }
   [[nodiscard]] std::uint8_t mean_lag_percent() const override { return reports_.lag.percent(now()); }
-  [[nodiscard]] flow::Strain strain() const override { return reports_.strain.get(now()); }
+  [[nodiscard]] flow::Poll poll() const override { return reports_.strain.get(now()); }
 
   const TileService::NameCheck check_name_;
   const wire::Principal& principal_;  // The server keeps it up to date, and for longer than the session.
@@ -206,7 +206,7 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
                                            pass_key, check_name);
   });
   server.on_ping([&mean_lag = service->reports().lag] { return mean_lag.percent(Clock::now()); });
-  server.on_vote([&strain = service->reports().strain](flow::Strain vote) { strain.add(vote, Clock::now()); });
+  server.on_vote([&strain = service->reports().strain, &store](flow::Strain vote) { strain.add(vote, store.busy_s(), Clock::now()); });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
               backed.back();

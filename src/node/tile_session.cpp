@@ -192,6 +192,7 @@ void TileSession::answer(Task& task, Fill fill) {
   task.unanswered -= answered;
   const Time end = host_.now();
   urgent_ = urgent_ || task.unanswered == 0;
+  const flow::Poll poll = host_.poll();
   out_.patch(head,
              wire::Answers{.ask = task.ask,
                            .last = task.unanswered == 0,
@@ -203,7 +204,8 @@ void TileSession::answer(Task& task, Fill fill) {
                                                std::max(task.asked_at, turn_due_since_.value_or(start))),
                            .popularity = task.popularity,
                            .mean_lag_percent = host_.mean_lag_percent(),
-.strain = host_.strain()});
+.disks_busy_percent = poll.disks_busy_percent,
+.strain = poll.strain});
 }
 
 void TileSession::arrive(const Arrival& arrival) {

@@ -322,6 +322,12 @@ class DiskStore final : public Store {
     return all;
   }
 
+  double busy_s() override {
+    double total_s = 0;
+    for (std::size_t disk = 0; disk < context_.queue.disks(); ++disk) total_s += context_.queue.activity(disk).busy_s;
+    return total_s / static_cast<double>(std::max(context_.queue.disks(), 1UZ));
+  }
+
   void set_scrub_period(Duration period) override {
     if (scrubber_) scrubber_->set_period(period);
   }

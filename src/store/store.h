@@ -269,6 +269,8 @@ class Store {
   virtual Records& records() = 0;
 
   virtual std::vector<DiskStatus> status() = 0;
+  // For how long the mean disk has worked so far. It never blocks.
+  virtual double busy_s() { return 0; }
   // The scrub speeds up, and rests less, so that its passes start at most this far apart.
   virtual void set_scrub_period(Duration period) = 0;
   virtual Result<> set_throttle(std::size_t disk, const Throttle& throttle) = 0;

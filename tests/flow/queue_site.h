@@ -70,6 +70,7 @@ class Site {
 
   bool supersedes = true;
   bool shares_lag = false;  // Otherwise the nodes are as those of 0.7.2.
+  bool withdraws = false;   // A cancelled ask loses its reads that have not begun.
   bool coarsens = false;    // As WhenBusy::coarsen.
   std::size_t told_drops = 0;
   std::size_t boxes_read = 0;
@@ -99,7 +100,7 @@ class Site {
   }
   // Its thread takes so many times as long.
   void slow_down(NodeId id, double factor) { nodes_[id].slowness = factor; }
-  [[nodiscard]] Strain strain() const { return nodes_.back().strain.get(now_); }
+  [[nodiscard]] Strain strain() const { return nodes_.back().strain.get(now_).strain; }
   void kill(NodeId id) {
     nodes_[id].dead = true;
     for (Viewer& viewer : viewers_) viewer.gather.on_lost(id, {Code::unavailable, "closed"}, now_);
@@ -197,6 +198,7 @@ class Site {
     double slowness = 1;
     MeanLag mean_lag;
     MeanStrain strain;
+    double disk_busy_s = 0;
     std::deque<AskPtr> reading;  // They take turns at the disk.
     std::list<ExtentId> by_use;
     boost::unordered_flat_map<ExtentId, std::list<ExtentId>::iterator> cached;
@@ -328,7 +330,8 @@ class Site {
       const auto kind = static_cast<Kind>(header >> 24);
       const ByteView body = in.take(header & 0xFFFFFF);
       if (kind == Kind::ping) send(viewer, id, Kind::pong, body, 0);
-      if (kind == Kind::vote) nodes_[id].strain.add(ByteReader(body).get<Strain>(), now_);
+      if (kind == Kind::vote) nodes_[id].strain.add(ByteReader(body).get<Strain>(), nodes_[id].disk_busy_s, now_);
+      if (kind == Kind::cancel && withdraws) withdraw(nodes_[id], viewer, ByteReader(body).get<std::uint32_t>());
       if (kind == Kind::ask)
         look_up(std::make_shared<Ask>(&viewer, id, wire::Ask::parse(body).value(), now_));
     }
@@ -356,10 +359,24 @@ class Site {
     if (node.reading.size() == 1) read(node);
   }
 
+  // The ask keeps one read, which may have begun, and ends after that.
+  static void withdraw(Node& node, const Viewer& viewer, std::uint32_t number) {
+    for (const AskPtr& ask : node.reading) {
+      if (ask->viewer != &viewer || ask->frame.id != number) continue;
+      for (; ask->unread > 1; --ask->unread) {
+        const auto entry = node.cached.find(ask->frame.extents[ask->unread - 1]);
+        if (entry == node.cached.end()) continue;
+        node.by_use.erase(entry->second);
+        node.cached.erase(entry);
+      }
+    }
+  }
+
   void read(Node& node) {
     events_.emplace(now_ + hardware_.disk, [this, &node] {
       const AskPtr ask = node.reading.front();
       node.reading.pop_front();
+      node.disk_busy_s += to_ms(hardware_.disk) / 1000;
       --ask->unread == 0 ? cut(ask) : node.reading.push_back(ask);
       if (ask->unread > 0 && now_ - ask->answered_at > 100ms) cut(ask);
       if (!node.reading.empty()) read(node);
@@ -378,13 +395,14 @@ class Site {
     node.load = 1 - ((1 - (node.load * std::exp(-to_ms(idle) / 100))) * std::exp(-to_ms(work) / 100));
     const Time cut_at = occupy(node.thread_free_at, work);
     const auto micros = [](Duration span) { return static_cast<std::uint32_t>(span / 1us); };
+    const Poll poll = node.strain.get(now_);
     const wire::Answers head{.ask = ask->frame.id,
                              .last = left.empty(),
                              .busy_percent = static_cast<std::uint16_t>(100 * node.load),
                              .held_us = micros(cut_at - ask->came_at),
                              .read_us = micros(now_ - ask->came_at),
                              .queued_us = micros(cut_at - work - now_),
-                             .mean_lag_percent = node.mean_lag.percent(now_), .strain = node.strain.get(now_)};
+                             .mean_lag_percent = node.mean_lag.percent(now_), .disks_busy_percent = poll.disks_busy_percent, .strain = poll.strain};
     events_.emplace(cut_at, [this, ask, head, ready] {
       Bytes body;
       body.put(head);
