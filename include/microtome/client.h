@@ -77,6 +77,10 @@ struct SliceOptions {
   // presenter does. Those who share one cut count once. The cluster then need not find the crowd first. It
   // is only a hint: it changes no pixel, and nodes copy nothing for a crowd that they do not see.
   std::uint32_t audience = 1;
+  // For a person's viewer, while it moves. A surge then leaves some viewers at full speed and the others with
+  // coarse pictures, by turns. It is `wait` because a program may need every pixel. journal/taking-turns.md has
+  // the measurements.
+  WhenBusy when_busy = WhenBusy::wait;
 };
 
 struct ListOptions {

@@ -20,6 +20,13 @@ enum class SlabMode : std::uint8_t { none, max, min, mean };  // Of real values,
 // `voxels` are those of the full resolution, and `level_voxels` those of the level that is cut.
 enum class LengthUnit : std::uint8_t { millimetres, voxels, level_voxels };
 
+// What a viewer does while the cluster is past its capacity.
+enum class WhenBusy : std::uint8_t {
+  wait,     // It takes no turns. Its slices are as it asked for them, and come as they can.
+  coarsen,  // Out of its turn, it gets coarse pictures. See Slice::coarsening.
+  tell,     // Its slices are as it asked for them. While they say `out_of_turn`, it asks for cheaper ones.
+};
+
 inline constexpr std::int32_t kAutoLevel = -1;  // The level that suits the pixels' size.
 // Level 0, unless a slab that is given by its thickness would skip layers there. Then it is the first level
 // at which the slab skips none.
@@ -94,6 +101,10 @@ struct Slice {
   // layers than a slab may have samples.
   bool coarse = false;
   bool cluster_busy = false;  // The cluster is past its capacity, so this client's slices are being rationed.
+  bool out_of_turn = false;   // It is other viewers' turn for exact slices. Never with WhenBusy::wait.
+  // Over 1, this is a coarse picture in place of the slice: each pixel covers so many by so many of those that
+  // were asked for. `width`, `height`, `level` and `request` are its own. Only with WhenBusy::coarsen.
+  std::uint32_t coarsening = 1;
 };
 
 // Maps (column, row, 0) of a slice to LPS millimetres, if its version has an affine. The third column is

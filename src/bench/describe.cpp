@@ -81,8 +81,8 @@ std::string describe(const Json& summary) {
   if (!summary["repairs_s"].empty()) text += fmt::format("repairs  {} s\n", dump(summary["repairs_s"]));
   text += fmt::format("events   {}, {} after the last request\n", dump(summary["events"]),
                       figure("events_after_trace"));
-  return text + fmt::format("checked  {} requests: {} wrong, {} dropped, errors {}", figure("requests"),
-                            figure("wrong_slices"), figure("dropped"), dump(summary["errors"]));
+  return text + fmt::format("checked  {} requests: {} wrong, {} dropped, {} coarse, errors {}", figure("requests"),
+                            figure("wrong_slices"), figure("dropped"), figure("coarse"), dump(summary["errors"]));
 }
 
 }  // namespace microtome::bench

@@ -101,6 +101,7 @@ Result<Scenario> generate(const Recipe& recipe) {
                     .cache_mb_per_node = recipe.cache_mb.value_or(preset->cache_mb),
                     .threads_per_node = preset->threads,
                     .warmup_ms = preset->warmup_s * 1000,
+                    .coarsens = recipe.coarsens,
                     .network_mbit_per_s = recipe.network_mbit_per_s,
                     .scans = make_scans(*preset, recipe, random)};
   const auto [width, height] = recipe.size.value_or(preset->size);

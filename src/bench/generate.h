@@ -19,6 +19,7 @@ struct Recipe {
   std::optional<std::uint32_t> viewers;
   std::optional<std::uint32_t> peak_viewers;  // Of a surge or a ramp. By default four times `viewers`.
   double surge_s = 60;
+  bool coarsens = false;  // As in Scenario.
   double network_mbit_per_s = 0;
   std::uint32_t racks = 0;
   std::optional<double> seconds;

@@ -50,6 +50,7 @@ std::string line_of(const SliceRecord& slice) {
                 {"nodes", slice.stats.nodes},
                 {"inside_pixels", slice.stats.inside_pixels},
                 {"wire_bytes", slice.stats.wire_bytes}});
+    if (slice.coarse()) out["coarsening"] = slice.coarsening;
     if (slice.stats.phases.last_ms > 0) out["phases"] = write_phases(slice.stats.phases);
   }
   return dump(out) + '\n';
@@ -90,7 +91,7 @@ void read_line(const Json& in, History& history) {
                            .wire_bytes = in.value("wire_bytes", std::uint64_t{0}),
                            .nodes = in.value("nodes", 0U),
                            .phases = in.contains("phases") ? read_phases(in["phases"]) : Phases()};
-    history.slices.push_back({read_outcome(in), in.at("line"), in.value("level", 0U), stats});
+    history.slices.push_back({read_outcome(in), in.at("line"), in.value("level", 0U), stats, in.value("coarsening", 1U)});
   } else {
     Json event = in;
     event.update({{"do", in["op"]}, {"t_ms", in.value("t_ms", 0.0)}});

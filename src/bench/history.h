@@ -30,7 +30,10 @@ struct SliceRecord : Outcome {
   std::size_t line = 0;  // Of the trace.
   std::uint32_t level = 0;
   SliceStats stats;
+  std::uint32_t coarsening = 1;  // As in Slice.
 
+  // A coarse picture came in its place. That is checked too, but is never on time.
+  [[nodiscard]] bool coarse() const { return ok() && coarsening > 1; }
   // A newer request of its viewer took its place.
   [[nodiscard]] bool dropped() const { return status == "superseded"; }
 };

@@ -21,7 +21,7 @@ Latency Latency::of(std::vector<double> waits_ms) {
 }
 
 double wait_ms(const Request& request, const SliceRecord& slice) {
-  return slice.ok() ? slice.end_ms - request.t_ms : kNoLimit;
+  return slice.ok() && !slice.coarse() ? slice.end_ms - request.t_ms : kNoLimit;
 }
 
 Latency latency_of(const Scenario& scenario, const History& history,

@@ -1,4 +1,4 @@
-// How long viewers waited. A slice is timed from its t_ms, and one that failed is infinitely late.
+// How long viewers waited. A slice is timed from its t_ms, and one that failed or came coarse is infinitely late.
 #pragma once
 
 #include <functional>

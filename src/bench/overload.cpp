@@ -46,6 +46,7 @@ Json score_surge(const Scenario& scenario, const History& history, double from_m
   struct Counts {
     double asked = 0;
     double timely = 0;
+    double coarse = 0;  // Pictures that came in time.
   };
   std::map<std::uint32_t, Counts> by_viewer;
   Counts all;
@@ -56,14 +57,21 @@ Json score_surge(const Scenario& scenario, const History& history, double from_m
     for (Counts* counts : {&all, &by_viewer[request.viewer]}) {
       ++counts->asked;
       if (wait_ms(request, slice) <= kTimelyMs) ++counts->timely;
+      if (slice.coarse() && slice.end_ms - request.t_ms <= kTimelyMs) ++counts->coarse;
     }
     slowest_ms = std::max(slowest_ms, slice.end_ms - request.t_ms);
   }
   double least = 1;
-  for (const auto& [viewer, counts] : by_viewer) least = std::min(least, counts.timely / counts.asked);
+  double least_pictures = 1;
+  for (const auto& [viewer, counts] : by_viewer) {
+    least = std::min(least, counts.timely / counts.asked);
+    least_pictures = std::min(least_pictures, (counts.timely + counts.coarse) / counts.asked);
+  }
   return {{"requests_per_s", per_second(all.asked, to_ms - from_ms)},
           {"timely_per_s", per_second(all.timely, to_ms - from_ms)},
           {"least_share", all.timely > 0 ? std::round(100 * least * all.asked / all.timely) / 100 : 0},
+          {"coarse_per_s", per_second(all.coarse, to_ms - from_ms)},
+          {"least_pictures", std::round(100 * least_pictures) / 100},
           {"slowest_end_ms", std::round(slowest_ms)},
           {"recovered", latency_between(scenario, history, to_ms + kRecoveryMs, kNoLimit)}};
 }
@@ -109,6 +117,10 @@ std::string describe_overload(const Json& summary) {
         "p99 {} ms from 2 s after\n",
         dump(surge["timely_per_s"]), dump(surge["requests_per_s"]), dump(surge["least_share"]),
         dump(surge["slowest_end_ms"]), dump(surge["recovered"]["p99_ms"]));
+    if (surge["coarse_per_s"] > 0) {
+      text += fmt::format("coarse   {} pictures/s besides; every viewer got some picture on time for {} of its requests\n",
+                          dump(surge["coarse_per_s"]), dump(surge["least_pictures"]));
+    }
   }
   for (const Json& read : summary.value("bulk_reads", Json::array())) {
     text += fmt::format("bulk     {} MB/s beside {} slices with p99 {} ms\n", dump(read["mb_per_s"]),

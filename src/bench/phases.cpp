@@ -115,7 +115,7 @@ Json summarise_phases(const Scenario& scenario, const History& history) {
   std::vector<Sample> samples;
   for (const SliceRecord& slice : history.slices) {
     const Request& request = scenario.trace.at(slice.line);
-    if (slice.ok() && request.t_ms >= scenario.warmup_ms && slice.stats.phases.last_ms > 0)
+    if (slice.ok() && !slice.coarse() && request.t_ms >= scenario.warmup_ms && slice.stats.phases.last_ms > 0)
       samples.push_back({wait_ms(request, slice), &slice.stats.phases});
   }
   if (samples.empty()) return nullptr;

@@ -66,11 +66,12 @@ struct Pending {
           cut.emplace(MT_TRY(geometry::decode_divided_cut(in.take(fields.at("cut_bytes")))));
       const auto image = MT_TRY(images.take(made.image_bytes()));
       slice = {.scan = std::make_shared<ScanInfo>(ScanInfo{.name = name, .version = fields.at("version")}),
-               .width = request.width,
-               .height = request.height,
+               .width = fields.at("width"),
+               .height = fields.at("height"),
                .level = made.level(),
                .pixels = {image.get(), made.image_bytes()},
-               .storage = image};
+               .storage = image,
+.coarsening = fields.value("coarsening", 1U)};
       slice.stats.extents = made.plan().size();
       canvas.emplace(made, slice.pixels);
     }
@@ -123,12 +124,13 @@ class SocketClient final : public RelayClient {
     return {};
   }
 
-  void slice_async(const std::string& name, const SliceRequest& request, Done done) override {
-    asio::post(io_, [this, name, request, done = std::move(done)] {
+  void slice_async(const std::string& name, const SliceRequest& request, WhenBusy when_busy, Done done) override {
+    asio::post(io_, [this, name, request, when_busy, done = std::move(done)] {
       if (closed_) return done(std::unexpected(*closed_));
       pending_[++last_id_] = std::make_unique<Pending>(name, request, done);
       Json message = message_for(request);
       message.update({{"id", last_id_}, {"scan", name}, {"min_version", floors_[name]}});
+      if (when_busy != WhenBusy::wait) message["when_busy"] = when_busy == WhenBusy::tell ? "tell" : "coarsen";
       send(message);
     });
   }
@@ -246,7 +248,7 @@ Result<std::unique_ptr<RelayClient>> RelayClient::connect(const GatewayAddress& 
 Result<Slice> RelayClient::slice(const std::string& name, const SliceRequest& request) {
   const auto promise = std::make_shared<std::promise<Result<Slice>>>();
   auto slice = promise->get_future();
-  slice_async(name, request, [promise](Result<Slice> result) { promise->set_value(std::move(result)); });
+  slice_async(name, request, WhenBusy::wait, [promise](Result<Slice> result) { promise->set_value(std::move(result)); });
   return slice.get();
 }
 

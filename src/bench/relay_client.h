@@ -25,7 +25,7 @@ class RelayClient {
   virtual ~RelayClient() = default;  // Ends unfinished slices as `superseded`.
 
   // These are as in Client, with `supersede`. A slice's `scan` has only its name and version.
-  virtual void slice_async(const std::string& name, const SliceRequest& request, Done done) = 0;
+  virtual void slice_async(const std::string& name, const SliceRequest& request, WhenBusy when_busy, Done done) = 0;
   virtual void limit_reading(double bytes_per_s) = 0;
   Result<Slice> slice(const std::string& name, const SliceRequest& request);
 };

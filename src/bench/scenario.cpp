@@ -148,6 +148,7 @@ static void from_json(const Json& in, Scenario& scenario) {
   scenario.settings = in.value("settings", Json::object());
   scenario.warmup_ms = in.value("warmup_ms", 0.0);
   scenario.open_late = in.value("open_late", false);
+  scenario.coarsens = in.value("coarsens", false);
   scenario.computed_disks = in.value("computed_disks", false);
   scenario.racks = in.value("racks", 0U);
   scenario.connect_late_from = in.value("connect_late_from", std::optional<std::uint32_t>());
@@ -200,6 +201,7 @@ Result<> save_scenario(const Scenario& scenario, const Path& folder) {
            {"scans", Json::array()},
            {"events", scenario.events}};
   if (scenario.open_late) out["open_late"] = true;
+  if (scenario.coarsens) out["coarsens"] = true;
   if (scenario.computed_disks) out["computed_disks"] = true;
   if (scenario.racks != 0) out["racks"] = scenario.racks;
   if (scenario.connect_late_from) out["connect_late_from"] = scenario.connect_late_from;

@@ -102,6 +102,7 @@ struct Scenario {
   Json settings = Json::object();  // For `cluster.settings`, if the run makes the cluster.
   double warmup_ms = 0;
   bool open_late = false;  // A viewer's first slice of each scan has to open it.
+  bool coarsens = false;   // Viewers take coarse pictures in a surge, as WhenBusy::coarsen.
   // Viewers from this number up connect only at their first request.
   std::optional<std::uint32_t> connect_late_from;
   double network_mbit_per_s = 0;  // If not 0, all processes share one link of this speed during the trace.

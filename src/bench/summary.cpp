@@ -121,7 +121,7 @@ void add_starved(const Scenario& scenario, const History& history, std::vector<S
   History fed = history;
   std::erase_if(fed.slices, [&](const SliceRecord& slice) {
     const std::uint32_t viewer = scenario.trace.at(slice.line).viewer;
-    return slice.ok() && std::ranges::any_of(starved, [&](const Share& share) { return share.owns(viewer); });
+    return slice.ok() && !slice.coarse() && std::ranges::any_of(starved, [&](const Share& share) { return share.owns(viewer); });
   });
   add_latencies(scenario, fed, out["without_starved"]);
   add_groups(scenario, fed, out["without_starved"]);
@@ -142,6 +142,7 @@ double add_slices(const Scenario& scenario, const History& history, Json& out) {
     if (!slice.ok() && !slice.dropped()) ++errors[slice.status];
     if (slice.ok() && !slice.exact()) ++wrong;
     if (request.t_ms >= scenario.warmup_ms) ++asked;
+    if (slice.coarse()) continue;
     if (slice.ok() && slice.end_ms >= scenario.warmup_ms && slice.end_ms <= scenario.end_ms()) ++arrived;
     if (!slice.ok() || request.t_ms < scenario.warmup_ms) continue;
     ++delivered;
@@ -160,6 +161,7 @@ double add_slices(const Scenario& scenario, const History& history, Json& out) {
   out.update({{"requests", history.slices.size()},
               {"errors", errors},
               {"dropped", std::ranges::count_if(history.slices, &SliceRecord::dropped)},
+              {"coarse", std::ranges::count_if(history.slices, &SliceRecord::coarse)},
               {"wrong_slices", wrong},
               {"requests_per_s", ratio(asked, seconds)},
               {"slices_per_s", ratio(arrived, seconds)},

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/parallel.h"
 #include "bench/timeline.h"
+#include "geometry/coarsen.h"
 #include "geometry/pyramid.h"
 #include "reference/phantom.h"
 #include "reference/reference.h"
@@ -44,8 +45,8 @@ std::map<Version, std::vector<Claim>> claims_of(const Scenario& scenario, Histor
   for (SliceRecord& slice : history.slices) {
     if (!slice.ok()) continue;
     const Request& request = scenario.trace.at(slice.line);
-    SliceRequest plane = request.plane;
-    if (plane.level == kAutoLevel) plane.level = static_cast<std::int32_t>(slice.level);
+    SliceRequest plane = slice.coarse() ? geometry::coarsened(request.plane, slice.coarsening) : request.plane;
+    if (plane.level == kAutoLevel || slice.coarse()) plane.level = static_cast<std::int32_t>(slice.level);
     claims[{request.scan, slice.version}].push_back({&slice, plane, slice.stats.inside_pixels > 0});
   }
   for (EventRecord& record : history.events) {

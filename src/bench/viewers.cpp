@@ -91,6 +91,7 @@ std::vector<SliceRecord> Viewers::replay(const Timeline& timeline) {
 
 void Viewers::send_requests(std::uint32_t id, const Timeline& timeline) {
   const Viewer& viewer = viewers_.at(id);
+  const WhenBusy when_busy = scenario_.coarsens ? WhenBusy::coarsen : WhenBusy::wait;
   for (const std::size_t index : viewer.records) {
     SliceRecord& record = records_[index];
     const Request& request = scenario_.trace[record.line];
@@ -104,9 +105,9 @@ void Viewers::send_requests(std::uint32_t id, const Timeline& timeline) {
     if (const Result<> connected = dial(id); !connected) {
       done(std::unexpected(connected.error()));
     } else if (viewer.relay) {
-      viewer.relay->slice_async(request.scan, request.plane, done);
+      viewer.relay->slice_async(request.scan, request.plane, when_busy, done);
     } else {
-      viewer.client->slice_async(request.scan, request.plane, {.supersede = true, .view = request.view},
+      viewer.client->slice_async(request.scan, request.plane, {.supersede = true, .view = request.view, .when_busy = when_busy},
                                  done);
     }
   }
@@ -130,6 +131,7 @@ void Viewers::checksum(SliceRecord& record, const Slice& slice) {
   record.status = "ok";
   record.version = slice.scan->version;
   record.level = slice.level;
+  record.coarsening = slice.coarsening;
   record.stats = slice.stats;
   --unfinished_;
 }

@@ -53,6 +53,7 @@ Action declare_generate(CLI::App& app) {
   app.add_option("--peak-viewers", recipe->peak_viewers, "Of a surge or a ramp; by default 4 times --viewers")
       ->check(CLI::Range(1, 40'000));
   app.add_option("--surge-s", recipe->surge_s)->capture_default_str()->check(CLI::Range(1.0, 3600.0));
+  app.add_flag("--coarsen", recipe->coarsens, "Past the cluster's capacity, viewers take coarse pictures by turns");
   app.add_option("--network-mbit-per-s", recipe->network_mbit_per_s,
                  "One link that all processes share. The run then needs root and tc")
       ->check(CLI::Range(1.0, 1e6));

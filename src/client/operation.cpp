@@ -1,6 +1,7 @@
 #include "client/operation.h"
 
 #include "base/catching.h"
+#include "geometry/coarsen.h"
 #include "geometry/resolve.h"
 #include "ops/reformat.h"
 #include "ops/slice.h"
@@ -28,19 +29,25 @@ class SliceOperation : public Operation {
       const ScanInfo& info = attempt.version->record.info;
       const SliceOptions& options = attempt.options;
       resolved_ = MT_TRY(geometry::resolve(info, MT_TRY(options.place ? options.place(info) : request_)));
+      coarsening_ = attempt.coarse ? geometry::coarsen(info, resolved_.request) : 1;
       const ops::ImageOrder order{attempt.version, resolved_.order(), attempt.images, attempt.listener,
                                   tiles_ ? tiles_->part_bytes : SIZE_MAX};
       return order.request.curve ? image_job<ops::ReformatJob>(order, options, tiles_)
                                  : image_job<ops::SliceJob>(order, options, tiles_);
     });
   }
-  void describe(Slice& result) const override { resolved_.describe(result); }
+  void describe(Slice& result) const override {
+    resolved_.describe(result);
+    result.coarsening = coarsening_;
+    result.coarse |= coarsening_ > 1 && result.level > 0 && result.request.slab != SlabMode::none;
+  }
   [[nodiscard]] bool replaceable() const override { return true; }
 
  private:
   const SliceRequest request_;
   const std::shared_ptr<ops::Tiles> tiles_;
   geometry::Resolved resolved_;  // For the latest job's version.
+  std::uint32_t coarsening_ = 1;
 };
 
 class BoxOperation : public Operation {

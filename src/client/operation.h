@@ -17,6 +17,7 @@ class Operation {
     const SliceOptions& options;
     ops::ImagePool& images;
     std::shared_ptr<ops::ImageListener> listener;
+    bool coarse = false;  // A coarse picture is wanted, if the operation has one.
   };
 
   virtual ~Operation() = default;

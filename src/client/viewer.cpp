@@ -61,7 +61,10 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
   void on_end(Result<Slice> slice) override {
     job.reset();
     if (slice && operation) operation->describe(*slice);
-    if (slice) slice->cluster_busy = viewer.pacer_->congested(viewer.host_.now());
+    if (slice) {
+      slice->out_of_turn = takes_turns() && viewer.turn_->is_out(viewer.host_.now());
+      slice->cluster_busy = slice->out_of_turn || slice->coarsening > 1 || viewer.pacer_->congested(viewer.host_.now());
+    }
     const bool overtaken = slice && slice->scan->version < viewer.floor(name);
     const Version newest = viewer.newest(name);
     const bool outdated = !slice && slice.error().code == Code::unavailable && newest && newest != version;
@@ -75,6 +78,8 @@ class Viewer::Request : public ops::ImageListener, public std::enable_shared_fro
       viewer.settle(shared_from_this(), std::move(slice));
     }
   }
+
+  [[nodiscard]] bool takes_turns() const { return options.when_busy != WhenBusy::wait && !options.background; }
 
   Viewer& viewer;
   const std::uint64_t id = viewer.next_request_++;
@@ -236,13 +241,17 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   if (const Result<> expected = check_version(info, request->options.expected_version); !expected)
     return settle(request, std::unexpected(expected.error()));
   if (!request->operation) return settle(request, Slice{.scan = {version, &info}});
-  auto made = request->operation->make_job({version, request->options, *images_, request});
+  const bool out_of_turn = request->takes_turns() && turn_->is_out(host_.now());
+  const bool coarse = out_of_turn && request->options.when_busy == WhenBusy::coarsen;
+  auto made = request->operation->make_job({version, request->options, *images_, request, coarse});
   if (!made) return settle(request, std::unexpected(made.error()));
   std::unique_ptr<flow::Job> job = *std::move(made);
   request->stuck = false;
   job->deadline = request->deadline;
   job->order.background |= request->options.background;
-  job->pacer = job->order.background ? background_pacer_ : pacer_;
+  job->pacer = job->order.background ? background_pacer_ : (out_of_turn ? coarse_pacer_ : pacer_);
+  if (request->takes_turns()) job->turn = turn_;
+  job->in_turn = job->turn && !out_of_turn;
   job->watched = request->options.supersede;
   job->view = request->options.view;
   job->audience = request->options.audience;

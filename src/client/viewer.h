@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/pool.h"
+#include "base/runtime.h"
 #include "catalog/directory.h"
 #include "client/motion.h"
 #include "client/operation.h"
@@ -140,6 +141,8 @@ class Viewer {
   std::shared_ptr<ops::ImagePool> images_ = ops::ImagePool::join();
   const std::shared_ptr<flow::Pacer> pacer_ = std::make_shared<flow::Pacer>();
   const std::shared_ptr<flow::Pacer> background_pacer_ = std::make_shared<flow::Pacer>();
+  const std::shared_ptr<flow::Pacer> coarse_pacer_ = std::make_shared<flow::Pacer>();
+  const std::shared_ptr<flow::Turn> turn_ = std::make_shared<flow::Turn>(Runtime::real().random());
   std::map<std::string, Scan> scans_;
   std::map<std::string, std::uint64_t> floors_;  // Never forgotten.
   std::multiset<std::string> held_;

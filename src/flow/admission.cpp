@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "flow/run.h"
+#include "flow/trial.h"
 
 namespace microtome::flow {
 namespace {
@@ -58,6 +59,14 @@ bool Gather::drop_late_jobs() {
       }
       dropped = dropped || run->outcome.has_value();
     }
+  }
+  // One that has begun would keep the window from the coarse pictures that follow it.
+  for (const auto& [id, run] : active_) {
+    const Job& job = *run->job;
+    if (run->outcome || !job.in_turn || run->held() || now_ - job.deadline.asked_at <= kTimely) continue;
+    if (!job.replaced || !job.replaced() || !job.turn->is_out(now_)) continue;
+    run->fail({Code::superseded, "the cluster is busy, and a newer request took its place"});
+    dropped = true;
   }
   return dropped;
 }
@@ -147,8 +156,6 @@ void Gather::tell_pacer(Run& run) {
   const float load = percentile(run.samples, 50, &AskSample::load);
   const bool all_busy = job.pacer->congested(now_) || load >= kBusyLoad;
   const Duration at_nodes = percentile(run.samples, all_busy ? tail : kMost, &AskSample::queued);
-  const Duration transit = percentile(run.samples, kNearlyAllLinks, &AskSample::transit) -
-                           std::max(distance, kSlowStartTrips * peers_.round_trip());
   // A small window releases a job in several rounds, and an ask waits only for the bytes of its own.
   const double round =
       to_ms(percentile(run.samples, 100, &AskSample::waited)) / to_ms(now_ - run.begun_at + 1us);
@@ -158,10 +165,18 @@ void Gather::tell_pacer(Run& run) {
   const Arrivals::Cost cost =
       arrivals_.measure(run.begun_at, std::clamp(job.pacer->running, 1UZ, kLeastRunning));
   const double own_ms = (bytes + 1) * (job.watched ? cost.least_ms : cost.latest_ms);
-  const auto in_network = std::chrono::duration_cast<Duration>(1ms * std::max(to_ms(transit) - own_ms, 0.0));
+  const auto in_network = [&](std::ptrdiff_t percent) {
+    const Duration transit = percentile(run.samples, percent, &AskSample::transit) -
+                             std::max(distance, kSlowStartTrips * peers_.round_trip());
+    return std::chrono::duration_cast<Duration>(1ms * std::max(to_ms(transit) - own_ms, 0.0));
+  };
+  if (job.in_turn) {
+    const auto most = static_cast<std::ptrdiff_t>(TRIAL(PCT, 95));
+    job.turn->on_slice(now_ - job.deadline.asked_at, std::max(percentile(run.samples, most, &AskSample::queued), percentile(run.samples, most, &AskSample::read)) + in_network(most), job.pacer->congested(now_), now_);
+  }
   job.pacer->on_job_ended({.begun_at = run.begun_at,
                            .ended_at = now_,
-                           .queued = at_nodes + in_network,
+                           .queued = at_nodes + in_network(kNearlyAllLinks),
                            .read = job.watched ? percentile(run.samples, kMost, &AskSample::read) : 0s,
                            .nodes_full = load >= kFullLoad,
                            .lot = mix64(options_.seed + run.id)});

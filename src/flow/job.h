@@ -8,6 +8,7 @@
 
 #include "flow/deadline.h"
 #include "flow/pacer.h"
+#include "flow/strain.h"
 #include "microtome/phases.h"
 #include "wire/frames.h"
 
@@ -87,6 +88,8 @@ class Job {
   std::uint8_t view = 0;         // A viewer's views take turns.
   std::uint32_t audience = 1;    // So many clients ask for about the same extents, if this one is right.
   bool watched = false;          // A person waits for it, and prefers fewer slices to late ones.
+  std::shared_ptr<Turn> turn;    // Its viewer's, if that takes turns.
+  bool in_turn = false;          // It was asked for in that viewer's turn.
   // Whether its viewer has asked for a newer one. If so, it is dropped unless it can begin in time.
   std::function<bool()> replaced;
   std::size_t answer_cost = 0;   // The credit that an extent takes, in bytes. `split` may still change it.

@@ -38,6 +38,8 @@ std::string first_head(const Wanted& wanted, const Parcel& parcel, bool confirme
   }
   if (slice.request.curve) fmt::format_to(out, R"(,"curved":true)");
   if (slice.cluster_busy) fmt::format_to(out, R"(,"busy":true)");
+  if (slice.out_of_turn) fmt::format_to(out, R"(,"out_of_turn":true)");
+  if (slice.coarsening > 1) fmt::format_to(out, R"(,"coarsening":{})", slice.coarsening);
   if (!confirmed) fmt::format_to(out, R"(,"unconfirmed":true)");
   if (!parcel.tiles) {
     fmt::format_to(out, R"(,"pixel_bytes":{})", slice.pixels.size());

@@ -17,7 +17,7 @@ void Repeats::keep(const Wanted& wanted, const Parcel& parcel) {
   Parcel copy{.slice = parcel.slice};
   copy.slice.storage = std::shared_ptr<std::byte>(bytes, bytes->data());
   copy.slice.pixels = *bytes;
-  copy.slice.cluster_busy = false;
+  copy.slice.cluster_busy = copy.slice.out_of_turn = false;
   if (parcel.tiles) {
     for (const ByteView part : parcel.tiles->parts) bytes->insert(bytes->end(), part.begin(), part.end());
     copy.tiles = std::make_shared<ops::Tiles>(ops::Tiles{.cut = parcel.tiles->cut, .parts = {*bytes}});

@@ -24,6 +24,7 @@ Result<Wanted> Wanted::parse(const Json& message, Time now) {
     wanted.urgency = Urgency::background;
   wanted.queued = params.choice<bool>("bulk", {"false", "true"}).value_or(false);
   if (wanted.queued) wanted.urgency = Urgency::bulk;
+  wanted.when_busy = params.choice<WhenBusy>("when_busy", {"wait", "coarsen", "tell"}).value_or(WhenBusy::wait);
   wanted.arrived_at = now;
   wanted.asked_at = now - (params.number<std::uint32_t>("waited_ms").value_or(0) * 1ms);
   const auto format = params.number<std::uint32_t>("tiles");

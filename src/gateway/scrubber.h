@@ -27,6 +27,7 @@ struct Wanted {
   std::uint64_t min_version = 0;
   bool inside = false;  // The header is to say which pixels are inside the scan.
   Urgency urgency = Urgency::foreground;
+  WhenBusy when_busy = WhenBusy::wait;
   bool queued = false;                      // It neither replaces a waiting request nor is replaced.
   bool tiles = false;                       // The reader merges the slice.
   std::uint64_t serial = 0;                 // Its place among the socket's requests.

@@ -27,7 +27,7 @@ std::size_t common_part_bytes(std::size_t bytes) {
 
 std::string likeness_of(Json message) {
   for (const char* own :
-       {"id", "pane", "min_version", "waited_ms", "background", "bulk", "focus", "part_bytes"})
+       {"id", "pane", "min_version", "waited_ms", "background", "bulk", "focus", "part_bytes", "when_busy"})
     message.erase(own);
   return dump(message);
 }

@@ -59,7 +59,8 @@ Errand errand_for(const SliceOrder& order, const std::shared_ptr<Budget::Lease>&
                             .view = order.pane,
                             .replaced = order.replaced,
                             .background = order.bulk,
-                            .audience = order.audience},
+                            .audience = order.audience,
+.when_busy = order.when_busy},
                 .opened = order.opened,
                 .box = order.box};
   if (order.tile_part_bytes) {

@@ -24,6 +24,7 @@ struct SliceOrder {
   std::size_t copies = 0;
   std::size_t extra_bytes = 0;
   std::uint32_t audience = 1;          // As in SliceOptions.
+  WhenBusy when_busy = WhenBusy::wait;  // Likewise.
   std::optional<ops::BoxOrder> box{};  // In place of `request`, with about so many voxels.
   std::size_t box_voxels = 0;
   std::shared_ptr<Budget::Lease> lease{};  // If set, it already holds the memory.

@@ -331,6 +331,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
                      .has_waited = dropped_[wanted->pane],
                      .bulk = wanted->urgency == Urgency::bulk,
                      .extra_bytes = inside_bytes(*wanted)};
+    if (!guest_slices_) order.when_busy = wanted->when_busy;  // A class shares its cuts, so it has no turns.
     if (!wanted->queued) order.replaced = cutting_.at(wanted->pane).replaced.get_token();
     if (wanted->tiles)
       order.tile_part_bytes = wanted->part_bytes.value_or(part_bytes_.value_or(kTilePartBytes));

@@ -18,6 +18,9 @@ inline constexpr NodeId kNodes = 240;
 inline constexpr ExtentId kUnits = 64;  // In a slice. Each lies on its own pair of nodes.
 inline constexpr ExtentId kUnitExtents = 8;
 inline constexpr ExtentId kColumns = kUnits * kUnitExtents;
+// A coarse picture has a sixteenth of the pixels, and a little more of the extents. They are four times as deep.
+inline constexpr ExtentId kCoarseUnits = 6;
+inline constexpr ExtentId kCoarseUnitExtents = 6;
 inline constexpr ExtentId kLayers = 4096;
 inline constexpr std::size_t kTileBytes = 8 * kKiB;
 inline constexpr Duration kFrame = 66'667us;
@@ -43,8 +46,9 @@ class Site {
     Time asked_at;
     Duration took = Duration::max();
     bool whole = false;
+    bool coarse = false;
 
-    [[nodiscard]] Duration wait() const { return whole ? took : Duration::max(); }
+    [[nodiscard]] Duration wait() const { return whole && !coarse ? took : Duration::max(); }
   };
   // Of the slices that were asked for in some span.
   struct Score {
@@ -55,6 +59,8 @@ class Site {
     double p99_ms = 0;  // A slice that was dropped is infinitely late.
     double slowest_end_ms = 0;
     std::size_t dropped = 0;
+    std::size_t coarse = 0;     // They count as infinitely late.
+    double least_pictures = 1;  // The least part of any viewer's requests that got some picture on time.
   };
 
   Site(std::uint64_t seed, const Hardware& hardware)
@@ -64,6 +70,7 @@ class Site {
 
   bool supersedes = true;
   bool shares_lag = false;  // Otherwise the nodes are as those of 0.7.2.
+  bool coarsens = false;    // As WhenBusy::coarsen.
   std::size_t told_drops = 0;
   std::size_t boxes_read = 0;
   std::size_t asked_extents = 0;
@@ -92,6 +99,7 @@ class Site {
   }
   // Its thread takes so many times as long.
   void slow_down(NodeId id, double factor) { nodes_[id].slowness = factor; }
+  [[nodiscard]] Strain strain() const { return nodes_.back().strain.get(now_); }
   void kill(NodeId id) {
     nodes_[id].dead = true;
     for (Viewer& viewer : viewers_) viewer.gather.on_lost(id, {Code::unavailable, "closed"}, now_);
@@ -119,13 +127,19 @@ class Site {
     Score score;
     std::vector<Duration> waits;
     std::map<std::size_t, double> timely;
+    std::map<std::size_t, std::pair<double, double>> pictures;  // Timely, and asked for.
     for (const Outcome& each : outcomes) {
       if (each.asked_at < span.first || each.asked_at >= span.second) continue;
       waits.push_back(each.wait());
       timely[each.viewer] += each.wait() <= kTimely ? 1 : 0;
+      pictures[each.viewer].first += each.whole && each.took <= kTimely ? 1 : 0;
+      ++pictures[each.viewer].second;
+      score.coarse += each.coarse ? 1 : 0;
       score.dropped += each.whole ? 0 : 1;
       score.slowest_end_ms = std::max(score.slowest_end_ms, to_ms(each.took));
     }
+    for (const auto& [viewer, counts] : pictures)
+      score.least_pictures = std::min(score.least_pictures, counts.first / counts.second);
     std::ranges::sort(waits);
     const double seconds = to_ms(span.second - span.first) / 1000;
     const auto all_timely = static_cast<double>(std::ranges::upper_bound(waits, kTimely) - waits.begin());
@@ -149,12 +163,14 @@ class Site {
     double stolen = 0;
   };
   struct Viewer : Port, Machine {
-    Viewer(std::size_t number, std::uint64_t seed) : id(number), gather(*this, {.seed = seed}) {}
+    Viewer(std::size_t number, std::uint64_t seed) : id(number), gather(*this, {.seed = seed}), turn(std::make_shared<Turn>(seed)) {}
     Bytes& outbox(NodeId node) override { return unsent[node]; }
     void redial(NodeId /*node*/, Dial /*purpose*/) override {}
 
     std::size_t id;
     Gather gather;
+    std::shared_ptr<Turn> turn;
+    std::shared_ptr<Pacer> coarse_pacer = std::make_shared<Pacer>();
     std::map<NodeId, Bytes> unsent;
     std::array<Time, kNodes> connected_at{};
     Time link_free_at;
@@ -180,6 +196,7 @@ class Site {
     double load = 0;
     double slowness = 1;
     MeanLag mean_lag;
+    MeanStrain strain;
     std::deque<AskPtr> reading;  // They take turns at the disk.
     std::list<ExtentId> by_use;
     boost::unordered_flat_map<ExtentId, std::list<ExtentId>::iterator> cached;
@@ -195,16 +212,18 @@ class Site {
 
   class Slice : public Job {
    public:
-    Slice(const Site& site, const Viewer& viewer, std::function<void(const Result<>&)> done)
+    Slice(const Site& site, const Viewer& viewer, bool coarse, std::function<void(const Result<>&)> done)
         : site_(site), done_(std::move(done)) {
       answer_cost = 20 * kKiB;
-      memory_bytes = kColumns * answer_cost;
       deadline = {site.now_};
       for (ExtentId column = 0; column < kColumns; ++column) {
-        const auto layer =
-            static_cast<ExtentId>(viewer.depth + (static_cast<double>(mix64(column) % 31) / 31));
+        const ExtentId unit = column / kUnitExtents;
+        if (coarse && ((unit + viewer.id) % kUnits >= kCoarseUnits || column % kUnitExtents >= kCoarseUnitExtents)) continue;
+        const double depth = coarse ? (viewer.depth / 4) + (kLayers / 2.0) : viewer.depth;
+        const auto layer = static_cast<ExtentId>(depth + (static_cast<double>(mix64(column) % 31) / 31));
         extents_.push_back((((viewer.id * kColumns) + column) * kLayers) + (layer % kLayers));
       }
+      memory_bytes = extents_.size() * answer_cost;
     }
     std::vector<ExtentId> split() override { return extents_; }
     [[nodiscard]] std::vector<Route> route(std::span<const ExtentId> extents) const override {
@@ -253,18 +272,22 @@ class Site {
     viewer.depth += random_() % 170 == 0 ? 5 : viewer.speed;
     viewer.asks_at += std::chrono::duration_cast<Duration>(kFrame * uniform(0.9, 1.1));
     Outcome& outcome = outcomes.emplace_back(viewer.id, now_);
-    auto slice = std::make_unique<Slice>(*this, viewer, [this, &outcome](const Result<>& result) {
+    outcome.coarse = coarsens && viewer.turn->is_out(now_);
+    auto slice = std::make_unique<Slice>(*this, viewer, outcome.coarse, [this, &outcome](const Result<>& result) {
       outcome.took = now_ - outcome.asked_at;
       outcome.whole = result.has_value();
     });
     slice->watched = supersedes;
+    if (coarsens) slice->turn = viewer.turn;
+    slice->in_turn = coarsens && !outcome.coarse;
+    if (outcome.coarse) slice->pacer = viewer.coarse_pacer;
     if (supersedes) slice->replaced = [&viewer, number = ++viewer.asked] { return viewer.asked > number; };
     viewer.gather.start(std::move(slice));
   }
 
   void read_box(Viewer& reader) {
     reader.depth += 5;
-    auto box = std::make_unique<Slice>(*this, reader, [this, &reader](const Result<>&) {
+    auto box = std::make_unique<Slice>(*this, reader, false, [this, &reader](const Result<>&) {
       ++boxes_read;
       read_box(reader);
     });
@@ -315,6 +338,7 @@ class Site {
     const wire::Remarks& remarks = ask->frame.remarks;
     told_drops += remarks.dropped;
     if (remarks.lag_percent && shares_lag) node.mean_lag.add(*remarks.lag_percent, now_);
+    if (remarks.strain) node.strain.add(*remarks.strain, now_);
     asked_extents += ask->frame.extents.size();
     for (const ExtentId extent : ask->frame.extents)
       moved_extents += route_of(extent).holders[0] != ask->node ? 1 : 0;
@@ -360,7 +384,7 @@ class Site {
                              .held_us = micros(cut_at - ask->came_at),
                              .read_us = micros(now_ - ask->came_at),
                              .queued_us = micros(cut_at - work - now_),
-                             .mean_lag_percent = node.mean_lag.percent(now_)};
+                             .mean_lag_percent = node.mean_lag.percent(now_), .strain = node.strain.get(now_)};
     events_.emplace(cut_at, [this, ask, head, ready] {
       Bytes body;
       body.put(head);
