@@ -19,6 +19,7 @@ constexpr std::ptrdiff_t kNearlyAllLinks =
 constexpr std::size_t kFewNodes = 32;  // Among so few, an overload's whole queue can gather at one.
 constexpr float kBusyLoad = 0.5F;
 constexpr float kFullLoad = 0.75F;
+constexpr std::uint64_t kVotes = 4;  // The nodes that are sent each vote.
 constexpr int kSlowStartTrips = 4;  // Round trips that TCP may need for one ask's answers.
 
 struct Running {
@@ -139,6 +140,30 @@ std::uint64_t Gather::own_bytes(const Job& job) const {
   return job.pacer->received_bytes + background_bytes_;
 }
 
+// A viewer votes at a steady pace however long its slices take, or those who are stuck would have no say. For
+// a slice that is still out only the nodes' own word counts, since the client's link may be what is slow.
+void Gather::vote(const Run& run) {
+  const Job& job = *run.job;
+  if (!job.in_turn || !job.turn->vote_due(now_) || job.nodes().empty()) return;
+  std::vector<AskSample> asks = run.samples;
+  for (AskSample& ask : asks) ask.waited = std::max(ask.queued, ask.read);
+  for (const AskId id : run.asks) {
+    const auto open = asks_.find(id);
+    if (open == asks_.end()) continue;
+    const Peer& peer = *open->second->peer;
+    const auto told = std::chrono::duration_cast<Duration>(peer.wait_ms() * 1ms);
+    asks.push_back({.node = peer.id, .waited = std::min(told, now_ - open->second->sent_at)});
+  }
+  keep_slowest_of_each_node(asks);
+  const Duration queued = asks.empty() ? 0s : percentile(asks, static_cast<std::ptrdiff_t>(TRIAL(PCT, 95)), &AskSample::waited);
+  const std::optional<Strain> strain = job.turn->vote({now_ - job.deadline.asked_at, queued}, now_);
+  for (std::uint64_t k = 0; strain && k < kVotes; ++k) {
+    const std::uint64_t lot = mix64(mix64(options_.seed + k) + now_.time_since_epoch().count() + run.id);
+    const Peer& peer = peers_[job.nodes()[lot % job.nodes().size()]];
+    if (peer.in_reach() && peer.heard_at != Time()) port_.outbox(peer.id).append(wire::number_frame(wire::Kind::vote, *strain).view());
+  }
+}
+
 void Gather::tell_pacer(Run& run) {
   if (run.samples.empty() || !run.outcome.value_or(Result<>())) return;
   const Job& job = *run.job;
@@ -172,7 +197,8 @@ void Gather::tell_pacer(Run& run) {
   };
   if (job.in_turn) {
     const auto most = static_cast<std::ptrdiff_t>(TRIAL(PCT, 95));
-    job.turn->on_slice(now_ - job.deadline.asked_at, std::max(percentile(run.samples, most, &AskSample::queued), percentile(run.samples, most, &AskSample::read)) + in_network(most), job.pacer->congested(now_), now_);
+    const Duration in_nodes = std::max(percentile(run.samples, most, &AskSample::queued), percentile(run.samples, most, &AskSample::read));
+    job.turn->on_slice_ended({now_ - job.deadline.asked_at, in_nodes + in_network(most), job.pacer->congested(now_)}, now_);
   }
   job.pacer->on_job_ended({.begun_at = run.begun_at,
                            .ended_at = now_,

@@ -39,32 +39,39 @@ Strain MeanStrain::get(Time now) const {
   return static_cast<Strain>(std::lround(faded(strain_, now - told_at_)));
 }
 
-double Turn::strain(Time now) const { return faded(strain_, now - heard_at_); }
+double Turn::strain(Time now) const { return now - heard_at_ < 5s ? strain_ : 0; }
 
 void Turn::hear(Strain strain, Time now) {
-  const double part = now - heard_at_ > kFresh ? 1 : TRIAL(HEAR, 0.125);
+  const double part = now - heard_at_ > kFresh ? 1 : TRIAL(HEAR, 0.0625) + std::min(0.5, to_ms(now - heard_at_) / 200);
   strain_ += part * (std::min<double>(strain, kMostStrain) - strain_);
   heard_at_ = now;
   if (static Time shown; TRIAL(SHOW, 0) != 0 && now - shown > 500ms) shown = now, std::fprintf(stderr, "%.0f ", strain_);
-  if (past_.empty() || now - past_.back().first > 30ms) past_.emplace_back(now, strain_);
-  if (past_.size() > 100) past_.pop_front();
 }
 
-void Turn::on_slice(Duration took, Duration queued, bool paced, Time now) {
-  stepped_at_ = now;
-  const double excess = std::log((to_ms(queued) + TRIAL(FLOOR, 3)) / TRIAL(AIM, 50));
-  const bool late = paced || to_ms(took) > TRIAL(LATE, 150);
-  step_ = excess > 0 && late ? std::min(TRIAL(UGAIN, 100) * std::min(excess, TRIAL(XMAX, 1)) * std::max(1.0, to_ms(took) / 67), TRIAL(UP, 2000)) : std::clamp(TRIAL(GAIN, 40) * excess, -TRIAL(DOWN, 200), TRIAL(EARLY, -10));
-  // What it met came of the strain before it began, which may have been raised since.
-  from_ = 0;
-  for (const auto& [at, then] : past_) {
-    if (at <= now - took - std::chrono::duration_cast<Duration>(TRIAL(BACK, 0) * 1ms) || &at == &past_.front().first) from_ = then;
-  }
+void Turn::on_slice_ended(const Ordeal& slice, Time now) {
+  last_ = slice;
+  ended_at_ = now;
+  strain_before_last_ = std::exchange(strain_after_last_, strain(now));
 }
 
-std::optional<Strain> Turn::proposal(Time now) const {
-  if (now - stepped_at_ > 2 * kFresh) return std::nullopt;
-  const double wanted = step_ > 0 && TRIAL(SMITH, 1) != 0 ? std::clamp(from_ + step_, strain(now), strain(now) + step_) : strain(now) + step_;
+std::optional<Strain> Turn::vote(const Ordeal& waiting, Time now) {
+  votes_at_ = now + 60ms;
+  if (now - heard_at_ > 2 * kFresh) return std::nullopt;
+  const auto step_for = [](const Ordeal& slice) {
+    const double excess = std::log((to_ms(slice.queued) + TRIAL(FLOOR, 3)) / TRIAL(AIM, 50));
+    const bool late = slice.paced || to_ms(slice.age) > TRIAL(LATE, 150);
+    if (excess > 0 && late) return std::min(TRIAL(UGAIN, 200) * excess, TRIAL(UP, 600));
+    return std::clamp(-TRIAL(GAIN, 40) * std::pow(std::max(-excess, 0.0), TRIAL(POW, 1)), -TRIAL(DOWN, 250), TRIAL(EARLY, -10));
+  };
+  const bool known = now - ended_at_ < 2 * kFresh;
+  const double running = step_for(waiting);
+  if (!known && running < 0) return std::nullopt;
+  const bool by_running = running > 0 && (!known || running > step_for(last_));
+  const double step = by_running ? running : step_for(last_);
+  if (step < 0 && strain_ < 50) return std::nullopt;
+  const double from = by_running ? strain_after_last_ : strain_before_last_;
+  const double smith = TRIAL(SMITH, 0);
+  const double wanted = step > 0 && smith != 0 && known ? std::clamp(from + smith * step, strain_, strain_ + step) : strain_ + step;
   return static_cast<Strain>(std::lround(std::clamp(wanted, 0.0, kMostStrain)));
 }
 

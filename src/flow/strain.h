@@ -2,13 +2,12 @@
 // few slices it takes, so only those who go over to coarse pictures relieve the disks and the caches.
 //
 // The cluster has one *strain*, which sets the part of the viewers whose turn it is. No node sees enough to
-// judge it, and no controller is asked. With each ask, a viewer proposes the strain that it last heard, a
-// step higher if its last slice queued and a step lower if not. A node keeps the mean, and tells it in every
+// judge it, and no controller is asked. Viewers who are in turn *vote*: they send a few nodes the strain that
+// they last heard, higher if their slices queue and lower if not. A node keeps the mean, and tells it in every
 // answer. So nodes that share viewers agree. journal/taking-turns.md has the measurements.
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <mutex>
 #include <optional>
 
@@ -16,13 +15,13 @@
 
 namespace microtome::flow {
 
-// In thousandths. The part of the viewers who are admitted falls e-fold with each whole unit.
+// Past some slack, the part of the viewers who are in turn falls e-fold with each 1,000.
 using Strain = std::uint16_t;
 
-// What viewers have lately proposed to one node. Thread-safe.
+// The votes that one node has lately had. Thread-safe.
 class MeanStrain {
  public:
-  void add(Strain proposal, Time now);
+  void add(Strain vote, Time now);
   [[nodiscard]] Strain get(Time now) const;
 
  private:
@@ -31,16 +30,26 @@ class MeanStrain {
   double strain_ = 0;  // At that time.
 };
 
+// How a slice has fared, or is faring.
+struct Ordeal {
+  Duration age{};
+  Duration queued{};   // Behind other work, at nearly the slowest of its nodes.
+  bool paced = false;  // Its viewer rests between slices.
+};
+
 // One viewer's part in this. Its *rank* starts at random and goes round, and it is in turn while that is low.
 class Turn {
  public:
   explicit Turn(std::uint64_t seed) : seed_(seed) {}
 
   void hear(Strain strain, Time now);
-  // A slice that was asked for in turn has ended. `queued` is how long most of its nodes kept it waiting.
-  void on_slice(Duration took, Duration queued, bool paced, Time now);
-  [[nodiscard]] std::optional<Strain> proposal(Time now) const;
   [[nodiscard]] bool is_out(Time now);
+
+  // These are for slices that were asked for in turn.
+  void on_slice_ended(const Ordeal& slice, Time now);
+  [[nodiscard]] bool vote_due(Time now) const { return now >= votes_at_; }
+  // `waiting` is its oldest slice. It abstains while all is calm, so that costs no message.
+  [[nodiscard]] std::optional<Strain> vote(const Ordeal& waiting, Time now);
 
  private:
   [[nodiscard]] double strain(Time now) const;
@@ -48,10 +57,11 @@ class Turn {
   const std::uint64_t seed_;
   double strain_ = 0;
   Time heard_at_;
-  double step_ = 0;
-  double from_ = 0;
-  std::deque<std::pair<Time, double>> past_;
-  Time stepped_at_;
+  Ordeal last_;
+  Time ended_at_;
+  double strain_before_last_ = 0;
+  double strain_after_last_ = 0;
+  Time votes_at_;
   bool out_ = false;
 };
 

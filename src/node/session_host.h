@@ -25,6 +25,8 @@ class SessionHost {
   // See flow::MeanLag, for the whole node.
   virtual void on_lag(std::uint8_t /*percent*/) {}
   [[nodiscard]] virtual std::uint8_t mean_lag_percent() const { return 0; }
+  // See flow::MeanStrain, likewise.
+  [[nodiscard]] virtual std::uint16_t strain() const { return 0; }
   // Null if it casts no rays.
   [[nodiscard]] virtual const RayHost* ray_host() const { return nullptr; }
   // See TileService::NameCheck.

@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/sleep.h"
 #include "flow/lag.h"
+#include "flow/strain.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
 #include "node/renderer.h"
@@ -48,16 +49,22 @@ Load read_load(store::Store& store) {
               wire::last_counts());
 }
 
+// What all clients have told this node.
+struct Reports {
+  flow::MeanLag lag;
+  flow::MeanStrain strain;
+};
+
 // A session on a real connection.
 class SocketSession : public wire::Session, SessionHost {
  public:
   SocketSession(wire::Connection& connection, const wire::Principal& principal, const RayHost& rays,
-                flow::MeanLag& mean_lag, const std::string& pass_key, TileService::NameCheck check_name)
+                Reports& reports, const std::string& pass_key, TileService::NameCheck check_name)
       : check_name_(std::move(check_name)),
         principal_(principal),
         connection_(connection),
         rays_(rays),
-        mean_lag_(mean_lag),
+        reports_(reports),
         turn_(connection.loop(),
               [this] {
                 session_->take_turn();
@@ -89,15 +96,16 @@ class SocketSession : public wire::Session, SessionHost {
   [[nodiscard]] double load() const override { return connection_.loop().load(); }
   [[nodiscard]] Duration unread_for() const override { return connection_.unread_for(); }
   [[nodiscard]] const RayHost* ray_host() const override { return &rays_; }
-  void on_lag(std::uint8_t percent) override { mean_lag_.add(percent, now()); }
-  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return mean_lag_.percent(now()); }
+  void on_lag(std::uint8_t percent) override { reports_.lag.add(percent, now()); }
+  [[nodiscard]] std::uint8_t mean_lag_percent() const override { return reports_.lag.percent(now()); }
+  [[nodiscard]] flow::Strain strain() const override { return reports_.strain.get(now()); }
 
   const TileService::NameCheck check_name_;
   const wire::Principal& principal_;  // The server keeps it up to date, and for longer than the session.
   const Time connected_at_ = Clock::now();
   wire::Connection& connection_;
   const RayHost& rays_;
-  flow::MeanLag& mean_lag_;
+  Reports& reports_;
   bool yields_ = false;
   wire::Event turn_;
   std::shared_ptr<TileSession> session_;
@@ -121,7 +129,7 @@ class BackedCache : public TileService {
   }
   ~BackedCache() override { store_.on_removed({}); }
 
-  [[nodiscard]] flow::MeanLag& mean_lag() { return mean_lag_; }
+  [[nodiscard]] Reports& reports() { return reports_; }
   [[nodiscard]] ExtentCache& cache() const { return *cache_; }
   [[nodiscard]] Summaries& summaries() { return renderer_.summaries; }
 
@@ -153,7 +161,7 @@ class BackedCache : public TileService {
   store::Store& store_;
   Borrower borrower_;
   Popularity popularity_;
-  flow::MeanLag mean_lag_;
+  Reports reports_;
   std::mutex mutex_;
   std::size_t backed_ = 0;
   std::mutex readers_mutex_;
@@ -194,10 +202,11 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
     return std::make_unique<SocketSession>(connection, principal,
-                                           *MT_TRY(backed.access_for(connection.loop())), backed.mean_lag(),
+                                           *MT_TRY(backed.access_for(connection.loop())), backed.reports(),
                                            pass_key, check_name);
   });
-  server.on_ping([&mean_lag = service->mean_lag()] { return mean_lag.percent(Clock::now()); });
+  server.on_ping([&mean_lag = service->reports().lag] { return mean_lag.percent(Clock::now()); });
+  server.on_vote([&strain = service->reports().strain](flow::Strain vote) { strain.add(vote, Clock::now()); });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
             [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
               backed.back();

@@ -202,7 +202,8 @@ void TileSession::answer(Task& task, Fill fill) {
                            .queued_us = micros(task.queued + start -
                                                std::max(task.asked_at, turn_due_since_.value_or(start))),
                            .popularity = task.popularity,
-                           .mean_lag_percent = host_.mean_lag_percent()});
+                           .mean_lag_percent = host_.mean_lag_percent(),
+.strain = host_.strain()});
 }
 
 void TileSession::arrive(const Arrival& arrival) {

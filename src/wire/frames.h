@@ -31,11 +31,12 @@ enum class Kind : std::uint8_t {
   caller,         // On a shared connection, precedes each call and ask.
   leaving = 128,  // The node will soon stop. It still answers, but the other holders are to be asked first.
   last,           // The node kept one of the client's slices waiting. The body is a Lag.
+  vote,           // A number, which is the strain that a viewer wants. See flow::MeanStrain.
 };
 
 // Kinds from 128 up are for notices, which a peer that does not know them skips. Any other new kind would
 // close the connection, so it is sent only to a peer whose revision has it.
-inline bool is_unknown_notice(Kind kind) { return kind > Kind::last; }
+inline bool is_unknown_notice(Kind kind) { return kind > Kind::vote; }
 
 // A frame is 24 bits of length, 8 bits of kind, and the body.
 inline constexpr std::size_t kHeaderBytes = 4;
@@ -154,7 +155,8 @@ struct Answers {
   std::uint32_t read_us = 0;     // The start of that time, until its extents were read. 0 if all were cached.
   std::uint32_t queued_us = 0;   // How long the ask lay in the socket, and then waited for its latest turn.
   std::uint32_t popularity = 0;  // Of the ask. See Spreading.
-  std::uint32_t mean_lag_percent = 0;  // Of what all clients have told the node. See flow::MeanLag.
+  std::uint16_t mean_lag_percent = 0;  // Of what all clients have told the node. See flow::MeanLag.
+  std::uint16_t strain = 0;            // Likewise. See flow::MeanStrain.
 
   static Result<Answers> parse(ByteView body);
 };

@@ -108,6 +108,10 @@ class SocketGuest final : public Guest,
       if (principal_) count_last(body);
       return {};
     }
+    if (kind == Kind::vote) {
+      if (principal_) shared_.take_vote(ByteReader(body).get<std::uint16_t>());
+      return {};
+    }
     if (callers_) return on_shared_frame(kind, body);
     if (!principal_) {
       if (const Result<> greeted = greet(kind, body); !greeted) refuse(greeted.error());

@@ -35,6 +35,7 @@ struct ServerState {
   std::map<std::string, Route, std::less<>> routes;
   Server::SessionMaker make_session;
   std::function<std::uint8_t()> mean_lag_percent = [] { return 0; };
+  std::function<void(std::uint16_t)> take_vote = [](std::uint16_t) {};
   std::function<void(Crew, Connection::Parcel, Time came_at)> hand_to;
   std::atomic<std::size_t> call_bytes = 0;
   std::atomic<bool> stopped = false;  // No pool may start a call while another is waited for.

@@ -109,6 +109,7 @@ class SocketServer : public Server {
   void on_ping(std::function<std::uint8_t()> percent) override {
     shared_.mean_lag_percent = std::move(percent);
   }
+  void on_vote(std::function<void(std::uint16_t)> take) override { shared_.take_vote = std::move(take); }
   void start() override { lobby_.start(); }
   void announce_leaving() override {
     shared_.asked_at = Clock::now();

@@ -37,6 +37,8 @@ class Server : public Router {
   // Gives the mean lag that pongs tell, so that a new client knows of a slow node before it asks. Must not
   // block.
   virtual void on_ping(std::function<std::uint8_t()> mean_lag_percent) = 0;
+  // Takes each `vote`. Must not block.
+  virtual void on_vote(std::function<void(std::uint16_t)> take) = 0;
   virtual void start() = 0;
   // From now on, each client that asks for tiles is told to prefer other nodes. It is still answered.
   virtual void announce_leaving() = 0;

@@ -328,6 +328,7 @@ class Site {
       const auto kind = static_cast<Kind>(header >> 24);
       const ByteView body = in.take(header & 0xFFFFFF);
       if (kind == Kind::ping) send(viewer, id, Kind::pong, body, 0);
+      if (kind == Kind::vote) nodes_[id].strain.add(ByteReader(body).get<Strain>(), now_);
       if (kind == Kind::ask)
         look_up(std::make_shared<Ask>(&viewer, id, wire::Ask::parse(body).value(), now_));
     }
@@ -338,7 +339,6 @@ class Site {
     const wire::Remarks& remarks = ask->frame.remarks;
     told_drops += remarks.dropped;
     if (remarks.lag_percent && shares_lag) node.mean_lag.add(*remarks.lag_percent, now_);
-    if (remarks.strain) node.strain.add(*remarks.strain, now_);
     asked_extents += ask->frame.extents.size();
     for (const ExtentId extent : ask->frame.extents)
       moved_extents += route_of(extent).holders[0] != ask->node ? 1 : 0;
