@@ -40,7 +40,7 @@ export function drawStatus({
 }: Report): void {
   for (const field of ["position", "voxel", "value"] as const) setText(field, reading?.[field] ?? "–");
   drawOverlay(overlay);
-  const service = busy ? "Service busy: fewer frames as you move" : "Connected";
+  const service = busy ? "Service busy: coarser or fewer frames as you move" : "Connected";
   setText("connection", !connected ? "Not connected" : confirmed ? service : "No word from the cluster");
   find("connection", HTMLElement).classList.toggle("up", connected && confirmed);
   find("connection", HTMLElement).classList.toggle("busy", connected && confirmed && busy);

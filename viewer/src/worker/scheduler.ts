@@ -49,6 +49,8 @@ const MAX_BULK_FLIGHTS = 12;
 const MAX_AHEAD_BYTES = 1 << 19; // Larger slices cost the cluster too much to cut on a guess.
 const SHARPEN_MS = 150; // Between pictures of a slice that is still coming.
 const BUSY_MS = 2000; // The cluster counts as busy for this long after it has said so.
+const OUT_OF_TURN: Quality = 3; // The finest preview while other viewers have their turn.
+const TURN_MS = 5000; // What a slice said of the turn is believed for this long.
 const RETRY_BUSY_MS = 250;
 const RETRY_BULK_MS = 2000;
 // A pane's previews use its own number, so that the gateway can follow its motion and read ahead.
@@ -63,6 +65,9 @@ const channelsOf = (pane: Pane): number => pane.order?.qualities[EXACT].channels
 const estimate = (pane: Pane, { viewport }: AnyRequest): number =>
   pane.bytesPerPixel * channelsOf(pane) * viewport[0] * viewport[1];
 const isEnlarged = ({ qualities }: Order): boolean => keyOf(qualities[EXACT]) !== keyOf(qualities[PREVIEW]);
+/** A scan that is loaded whole costs little, and a reader may have turned coarse previews off. */
+const takesTurns = ({ qualities, stack }: Order): boolean =>
+  !stack?.whole && keyOf(qualities[OUT_OF_TURN]) !== keyOf(qualities[PREVIEW]);
 
 /** Equal requests count as the best of their qualities. */
 function qualityOf(qualities: Qualities, key: string): Quality {
@@ -80,6 +85,7 @@ export class Scheduler {
   private restMs = REST_MS;
   private movedMs = -Infinity;
   private busyUntilMs = 0;
+  private outOfTurnUntilMs = 0;
   private askAfterMs = 0;
   private loadAfterMs = 0;
   private told = "";
@@ -185,6 +191,7 @@ export class Scheduler {
     if (!flight || slice.scan !== this.scan?.name || slice.version !== this.scan.version) return;
     const { order, key, place } = flight;
     if (slice.busy && order) this.noteBusy();
+    if (flight.takesTurns) this.outOfTurnUntilMs = slice.out_of_turn ? performance.now() + TURN_MS : 0;
     if (this.kept.trusted && place) this.kept.stacks.put(place.stack, place.index, slice);
     else if (this.kept.trusted) this.kept.recent.put(key, slice);
     if (order) this.painter.show({ order, quality: qualityOf(order.qualities, key), slice });
@@ -303,7 +310,7 @@ export class Scheduler {
     // A new connection carries one first picture in its first round trip, which is for the active pane.
     const yields = this.isOpening(order) && order.pane !== (this.active ?? order.pane);
     if (quality !== PREVIEW || !adopt(true))
-      this.ask(order.pane, pane, order, request, yields ? { urgency: "background" } : {});
+      this.ask(order.pane, pane, order, request, yields ? { urgency: "background" } : { takesTurns: takesTurns(order) });
     return true;
   }
 
@@ -346,10 +353,11 @@ export class Scheduler {
     if (pane.order && this.isOpening(pane.order))
       return finestPreview((quality) => estimate(pane, qualities[quality]) <= FIRST_PICTURE_BYTES);
     // Scrolling one pane moves the oblique one too, which must leave the link to the slices being read.
-    if (pane.order?.pane !== this.active && this.runsDry())
-      return pane.pace.choose(costMs, FRAME_MS / 4, false);
-    const quality = pane.pace.choose(costMs, FRAME_MS, !!pane.order?.stack);
-    return quality === PREVIEW && !pane.order?.stack && performance.now() < this.busyUntilMs ? 2 : quality;
+    const yields = pane.order?.pane !== this.active && this.runsDry();
+    const quality = pane.pace.choose(costMs, FRAME_MS / (yields ? 4 : 1), !yields && !!pane.order?.stack);
+    const now = performance.now();
+    if (quality < OUT_OF_TURN && now < this.outOfTurnUntilMs && pane.order && takesTurns(pane.order)) return OUT_OF_TURN;
+    return quality === PREVIEW && !yields && !pane.order?.stack && now < this.busyUntilMs ? 2 : quality;
   }
 
   /** Whether the reader is scrolling towards slices of the stack that have not been loaded. */

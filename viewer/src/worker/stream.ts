@@ -18,6 +18,7 @@ export interface SliceHeader {
   coarse: boolean;
   curved?: boolean;
   busy?: boolean; // The cluster is past its capacity.
+  out_of_turn?: boolean; // It is other viewers' turn for exact slices.
   unconfirmed?: boolean; // The cluster has not said for some seconds that this version is current.
   width: number;
   height: number;
@@ -32,6 +33,7 @@ export type Unfinished = Omit<Slice, "inside">;
 
 export interface RequestOptions {
   urgency?: "foreground" | "background" | "bulk"; // As in docs/http-api.md.
+  takesTurns?: boolean; // The page asks for coarse previews while slices say `out_of_turn`.
   minVersion?: number;
   focus?: Vec; // The tiles nearest to this voxel come first, and `unfinished` can show them.
 }
@@ -118,7 +120,7 @@ export class Stream {
     pane: number,
     scan: string,
     request: AnyRequest,
-    { urgency = "foreground", minVersion = 0, focus }: RequestOptions,
+    { urgency = "foreground", minVersion = 0, focus, takesTurns }: RequestOptions,
   ): number {
     const id = this.nextId++;
     if (!this.ready && !this.early) return id;
@@ -134,6 +136,7 @@ export class Stream {
       part_bytes: this.bandwidth.partBytes,
       background: urgency !== "foreground",
       ...(urgency === "bulk" && { bulk: true }),
+      ...(takesTurns && { when_busy: "tell" }),
       focus,
       ...request,
     };
