@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <thread>
 
 #include "geometry/cut_code.h"
 #include "geometry/extent.h"
@@ -52,10 +53,11 @@ class Asker : public wire::Connection::Owner {
 
 class Borrowing : public testing::Test {
  public:
-  Borrowing() {
+  explicit Borrowing(std::size_t nodes = 4) : nodes_(nodes) {
     EXPECT_NE(::mkdtemp(folder_.data()), nullptr);
     // A token is the prefix of the names that it may read.
-    const auto authenticate = [](const std::string& token) -> Result<wire::Principal> {
+    const auto authenticate = [this](const std::string& token) -> Result<wire::Principal> {
+      nodes_admitted_ += token.empty() ? 1 : 0;
       return wire::Principal{"user", {token.empty() ? wire::Role::node : wire::Role::read, token}};
     };
     for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -152,7 +154,8 @@ class Borrowing : public testing::Test {
   std::string folder_ = testing::TempDir() + "borrowing-XXXXXX";
   std::string token_ = "ct-";
   catalog::Roster roster_;
-  std::array<Node, 4> nodes_;
+  std::atomic<std::size_t> nodes_admitted_ = 0;  // Connections from one node to another.
+  std::vector<Node> nodes_;
   std::unique_ptr<wire::Loop> loop_ = wire::Loop::start("test").value();
 };
 
@@ -222,6 +225,20 @@ TEST_F(Borrowing, WhatCannotOrNeedNotBeBorrowedIsDeclined) {
   EXPECT_FALSE(ask(kCaching, order, from(0, 0)));
   ASSERT_TRUE(nodes_[0].store->remove(catalog::version_id(order.scan, order.nonce)));
   EXPECT_EQ(ask(kCaching, order, from(0, 1)).value(), all_are("late"));
+}
+
+class BorrowingAmongTen : public Borrowing {
+ public:
+  BorrowingAmongTen() : Borrowing(10) {}
+};
+
+TEST_F(BorrowingAmongTen, ANodeThatServesAViewerConnectsToItsLendersBeforeAnyCrowd) {
+  const wire::Order order = put(VoxelType::uint8);
+  for (const Time end = Clock::now() + 30s; nodes_admitted_ < 9 && Clock::now() < end;) {
+    ASSERT_TRUE(ask(0, order));
+    std::this_thread::sleep_for(20ms);
+  }
+  EXPECT_GE(nodes_admitted_, 9);
 }
 
 }  // namespace
