@@ -72,6 +72,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Sparing a weak node](sparing-a-weak-node.md)
 - [What a slow machine is](what-a-slow-machine-is.md)
 - [Keeping away from slow nodes](keeping-away-from-slow-nodes.md)
+- [Moving asks off slow disks](moving-asks-off-slow-disks.md)
 - [Only a lagging disk may turn a read away](who-may-bounce.md)
 - [Prefetch depth](prefetch-depth.md)
 - [Why 80 viewers collapse](overload.md)
@@ -121,6 +122,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Doubting the catalog when its witnesses are away](doubting-the-catalog.md)
 - [Doing without two nodes, or a rack](quorums-by-racks.md)
 - [Planned stops and rolling upgrades](planned-stops.md)
+- [Reloading what was hot](reloading-what-was-hot.md)
 - [Only a record deletes, and data describes itself](only-a-record-deletes.md)
 - [Reading the catalog without going back](reading-the-catalog.md)
 - [Only a command creates a catalog](only-a-command-founds.md)

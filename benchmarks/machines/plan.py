@@ -10,6 +10,7 @@ class Scenario:
     variants: str = ""  # As for `bench generate`.
     unshared: bool = False  # The viewers are dealt evenly over the slabs.
     rack_dies_at: int | None = None  # The rack comes back after the run.
+    restarts_at: tuple[int, ...] = ()  # When each of the first racks is stopped and started again.
 
 
 SCENARIOS = {
@@ -23,6 +24,7 @@ SCENARIOS = {
     "more": Scenario(25, load=1.5),
     "double": Scenario(25, load=2),
     "rack": Scenario(30, rack_dies_at=15),  # It is back before a repair begins, so the run can be repeated.
+    "rolling": Scenario(50, restarts_at=(12, 20, 28, 36)),
     "repair": Scenario(120, rack_dies_at=15),
 }
 

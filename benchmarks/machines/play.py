@@ -49,6 +49,21 @@ def save(machine: Machine, run: Run, record: Json) -> None:
     (machine.results / f"run-{run.zero}-{machine.index}.json.xz").write_bytes(lzma.compress(text.encode()))
 
 
+def restart_in_turn(machine: Machine, run: Run, build: str) -> float | None:
+    """Returns the seconds from the node's start until it served, if its rack has a turn."""
+    turn = machine.site.rack(machine.index) - 1
+    if turn >= len(run.scenario.restarts_at):
+        return None
+    sleep_until(run.zero + run.scenario.restarts_at[turn])
+    machine.stop_node()
+    log = machine.node_dir / "node.log"
+    starts, began = log.read_bytes().count(b" serves on "), time.time()
+    machine.run_node(build)
+    while log.read_bytes().count(b" serves on ") == starts and time.time() < run.zero + run.scenario.seconds:
+        time.sleep(0.1)
+    return time.time() - began
+
+
 def serve(machine: Machine, run: Run, build: str, steals: list[Json]) -> None:
     sleep_until(run.prepare_at)
     machine.run_node(build)
@@ -58,9 +73,11 @@ def serve(machine: Machine, run: Run, build: str, steals: list[Json]) -> None:
     seconds = dies_at or run.scenario.seconds
     with ThreadPoolExecutor() as pool:
         paused = pool.submit(steal, machine, steals, run.zero, seconds)
+        restarted = pool.submit(restart_in_turn, machine, run, build)
         node = machine.running()
         writes = pool.submit(sample_writes, node[0], run.zero, seconds) if node else None
         record: Json = sample_processors(run.zero, seconds)
+    record["start_s"] = restarted.result()
     record["written_kb"] = writes.result() if writes else []
     record["stolen"] = [min(100, ours + hosts) for ours, hosts in zip(paused.result(), record["stolen"])]
     record |= {"slowed": bool(steals), "crashed": machine.running() is None}

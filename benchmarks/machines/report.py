@@ -256,7 +256,11 @@ def print_run(result: Result, machines: set[int]) -> None:
     )
     messages = [message for record in result.played.values() for message in record["messages"]]
     print(f"  wrong slices {result.total('wrong')}; errors {dict(result.errors())}", *messages[:2])
-    if result.run["name"] in ("rack", "repair"):
+    if starts := [record["start_s"] for record in result.having("storage") if record.get("start_s")]:
+        print(
+            f"  {len(starts)} nodes restarted, and served after {median(starts):.1f} s (at most {max(starts):.1f})"
+        )
+    if result.run["name"] in ("rack", "repair", "rolling"):
         print_repair(result)
     print_phases(result)
 

@@ -20,6 +20,7 @@ constexpr float kShortestFrameMs = 60;
 constexpr float kLongestFrameMs = 1000;
 constexpr float kFramesInView = 1.5;
 constexpr std::uint32_t kBulkAgeMs = 60'000;  // A bulk read counts as a viewer's use this long ago.
+constexpr std::size_t kStepSlots = 32768;
 constexpr int kMostWindows = 3;
 constexpr float kGapCost = 8;  // Of a gap too small for an extent, over that of as many evicted bytes.
 
@@ -210,10 +211,19 @@ void CacheDirectory::withdraw(std::size_t offset) {
 }
 
 std::optional<std::size_t> CacheDirectory::withdraw_some(VersionId version, std::size_t first_slot) {
-  constexpr std::size_t kStepSlots = 32768;
   const std::size_t end = std::min(first_slot + kStepSlots, slots_.size());
   for (std::size_t slot = first_slot; slot < end; ++slot) {
     if (slots_[slot].key.version == version && slots_[slot].next != kUnlisted) withdraw(start_of(slot));
+  }
+  return end < slots_.size() ? std::optional(end) : std::nullopt;
+}
+
+std::optional<std::size_t> CacheDirectory::list_some(Time now, std::size_t first_slot,
+                                                     std::vector<Used>& used) const {
+  const std::size_t end = std::min(first_slot + kStepSlots, slots_.size());
+  for (const Slot& slot : std::span(slots_).subspan(first_slot, end - first_slot)) {
+    const Millis age = millis(now) - slot.used_at;
+    if (slot.next != kUnlisted && age < kBulkAgeMs) used.push_back({slot.key, age});
   }
   return end < slots_.size() ? std::optional(end) : std::nullopt;
 }

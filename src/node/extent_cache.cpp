@@ -26,6 +26,14 @@ Counters& counters() {
   return all;
 }
 
+// A large cache takes milliseconds to search, so the threads that cut get the lock between the steps.
+void in_steps(std::mutex& mutex, const auto& step) {
+  for (std::optional<std::size_t> slot = 0; slot; std::this_thread::sleep_for(kPauseBetweenSteps)) {
+    const std::scoped_lock lock(mutex);
+    slot = step(*slot);
+  }
+}
+
 // A write that changes nothing, so it may race with any other.
 #ifdef __clang__
 [[clang::disable_sanitizer_instrumentation]]
@@ -80,6 +88,28 @@ void ExtentCache::get(Reader& reader, const Demand& demand, std::span<const Exte
   if (!hurried.empty()) reader.hurry(demand.version, hurried);
 }
 
+std::size_t ExtentCache::withdraw(Reader& reader, const Demand& demand) {
+  const auto is_own = [&](const AskerPtr& asker) {
+    return asker->demand.client == demand.client && asker->demand.task == demand.task;
+  };
+  std::size_t waits = 0;
+  std::vector<ExtentId> unwanted;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [key, load] : loading_) {
+      const auto own = std::ranges::remove_if(load.askers, is_own);
+      if (own.empty()) continue;
+      waits += own.size();
+      load.askers.erase(own.begin(), own.end());
+      if (!load.askers.empty()) continue;
+      load.withdrawn = true;
+      unwanted.push_back(key.extent);
+    }
+  }
+  if (!unwanted.empty()) reader.withdraw(demand.version, unwanted);
+  return waits;
+}
+
 void ExtentCache::prefetch(Reader& reader, const Demand& demand, std::span<const ExtentId> extents) {
   std::vector<ExtentId> reads;
   {
@@ -126,11 +156,14 @@ void ExtentCache::forget(VersionId version) {
     const std::scoped_lock lock(mutex_);
     for (auto& [key, load] : loading_) load.forgotten |= key.version == version;
   }
-  // A large cache takes milliseconds to search, so the threads that cut get the lock between the steps.
-  for (std::optional<std::size_t> slot = 0; slot; std::this_thread::sleep_for(kPauseBetweenSteps)) {
-    const std::scoped_lock lock(mutex_);
-    slot = directory_.withdraw_some(version, *slot);
-  }
+  in_steps(mutex_, [&](std::size_t slot) { return directory_.withdraw_some(version, slot); });
+}
+
+std::vector<CacheDirectory::Used> ExtentCache::recently_used() {
+  std::vector<CacheDirectory::Used> used;
+  used.reserve(bytes() / CacheDirectory::kSlotBytes);  // So it is not copied under the lock.
+  in_steps(mutex_, [&](std::size_t slot) { return directory_.list_some(Clock::now(), slot, used); });
+  return used;
 }
 
 void ExtentCache::clear() {
@@ -183,7 +216,8 @@ void ExtentCache::on_read(Key key, std::span<const store::Found> found) {
     }
     for (AskerPtr& asker : load.askers) {
       // One who insists may have joined a read that was allowed to be late.
-      const bool again = arrival.kind == Kind::late && asker->demand.insist && !load.insisted;
+      const bool again =
+          arrival.kind == Kind::late && (load.withdrawn || (asker->demand.insist && !load.insisted));
       owed.push_back({asker->demand.task, again ? Kind::retry : arrival.kind, arrival.extent});
       askers.push_back(std::move(asker));
     }

@@ -24,21 +24,25 @@ class ExtentCache {
     virtual ~Reader() = default;
     virtual void read(const Demand& demand, store::Reads reads) = 0;
     virtual void hurry(VersionId version, std::span<const ExtentId> extents) = 0;
+    virtual void withdraw(VersionId version, std::span<const ExtentId> extents) = 0;
     // Called on the thread that finished the read, which is another one if that asked first.
     virtual void deliver(const Demand& demand, std::span<const Arrival> arrivals) = 0;
   };
 
   static Result<std::unique_ptr<ExtentCache>> make(std::size_t bytes);
 
-  // These three are as in Extents.
+  // These four are as in Extents.
   void get(Reader& reader, const Demand& demand, std::span<const ExtentId> extents,
            std::vector<geometry::ExtentView>& resident);
+  std::size_t withdraw(Reader& reader, const Demand& demand);
   void unpin(std::span<const geometry::ExtentView> extents);
   void prefetch(Reader& reader, const Demand& demand, std::span<const ExtentId> extents);
   // False if the extent is pinned, and so stays. A read of it that is under way goes on.
   bool forget(VersionId version, VoxelType type, ExtentId extent);
   // No later request finds the version. Those that have pinned an extent or wait for its read keep it.
   void forget(VersionId version);
+  // What viewers have used in the last minute.
+  std::vector<CacheDirectory::Used> recently_used();
   // Forgets everything that is not pinned.
   void clear();
 
@@ -65,6 +69,7 @@ class ExtentCache {
     bool insisted = false;
     bool bulk = false;       // No viewer has asked for it.
     bool forgotten = false;  // Its version was, since it began.
+    bool withdrawn = false;  // It has been without an asker, and so may end as late.
   };
 
   void read(Reader& reader, const Demand& demand, std::vector<ExtentId> extents, store::Priority priority);

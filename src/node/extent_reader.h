@@ -26,6 +26,7 @@ class ExtentReader : public Extents, ExtentCache::Reader {
            std::vector<geometry::ExtentView>& cached) override {
     cache_.get(*this, demand, extents, cached);
   }
+  std::size_t withdraw(const Demand& demand) override { return cache_.withdraw(*this, demand); }
   void unpin(std::span<const geometry::ExtentView> extents) override { cache_.unpin(extents); }
   void prefetch(const Demand& demand, std::span<const ExtentId> extents) override {
     cache_.prefetch(*this, demand, extents);
@@ -42,6 +43,9 @@ class ExtentReader : public Extents, ExtentCache::Reader {
   void read(const Demand& demand, store::Reads reads) override;
   void hurry(VersionId version, std::span<const ExtentId> extents) override {
     port_->hurry(version, extents);
+  }
+  void withdraw(VersionId version, std::span<const ExtentId> extents) override {
+    port_->withdraw(version, extents);
   }
   void deliver(const Demand& demand, std::span<const Arrival> arrivals) override;
 

@@ -52,6 +52,9 @@ class Extents {
   // Pins the cached extents and appends them to `cached`. Each of the others comes as an Arrival.
   virtual void get(const Demand& demand, std::span<const ExtentId> extents,
                    std::vector<geometry::ExtentView>& cached) = 0;
+  // Ends the waits that `get` began for the demand's task, and returns how many will bring no Arrival. The
+  // reads that nobody else awaits are not made, unless they have begun.
+  virtual std::size_t withdraw(const Demand& /*demand*/) { return 0; }
   virtual void unpin(std::span<const geometry::ExtentView> extents) = 0;
   // Starts low-priority reads into the cache, unless there are many already.
   virtual void prefetch(const Demand& demand, std::span<const ExtentId> extents) = 0;

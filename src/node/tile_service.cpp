@@ -7,6 +7,7 @@
 #include "flow/lag.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
+#include "node/reloader.h"
 #include "node/renderer.h"
 #include "node/tile_session.h"
 #include "ops/lacks.h"
@@ -108,22 +109,27 @@ class SocketSession : public wire::Session, SessionHost {
 class BackedCache : public TileService {
  public:
   BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours,
-              unsigned threads)
+              unsigned threads, Path hot_list)
       : cache_(std::move(cache)),
         store_(store),
         borrower_(*cache_, std::move(neighbours)),
         renderer_(cache_->bytes(), threads),
+        reloader_(std::move(hot_list), *cache_, store, mean_lag_),
         thread_([this](const std::stop_token& stop) { follow(stop); }) {
     store_.on_removed([this](VersionId version) {
       cache_->forget(version);
+      reloader_.forget(version);
       renderer_.summaries.forget(version);
     });
   }
   ~BackedCache() override { store_.on_removed({}); }
 
   [[nodiscard]] flow::MeanLag& mean_lag() { return mean_lag_; }
-  [[nodiscard]] ExtentCache& cache() const { return *cache_; }
-  [[nodiscard]] Summaries& summaries() { return renderer_.summaries; }
+  void clear() {
+    back();
+    reloader_.clear();
+    renderer_.summaries.forget(std::nullopt);
+  }
 
   // Called on the loop's thread.
   Result<const RayHost*> access_for(wire::Loop& loop) {
@@ -159,6 +165,7 @@ class BackedCache : public TileService {
   std::mutex readers_mutex_;
   std::map<wire::Loop*, std::unique_ptr<ExtentReader>> readers_;
   Renderer renderer_;
+  Reloader reloader_;  // The readers may await its reads.
   std::jthread thread_;
 };
 
@@ -186,10 +193,9 @@ std::int64_t tile_threads() { return thread_meters().count; }
 Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, store::Store& store,
                                                           std::size_t cache_bytes,
                                                           const std::string& pass_key, Neighbours neighbours,
-                                                          NameCheck check_name) {
+                                                          NameCheck check_name, Path hot_list) {
   auto service = std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store,
-                                               std::move(neighbours), server.threads());
-  ExtentCache& cache = service->cache();
+                                               std::move(neighbours), server.threads(), std::move(hot_list));
   server.on_stream([&backed = *service, pass_key, check_name = std::move(check_name)](
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {
@@ -199,10 +205,8 @@ Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, 
   });
   server.on_ping([&mean_lag = service->mean_lag()] { return mean_lag.percent(Clock::now()); });
   server.on("cache.drop", wire::Role::admin, wire::Lane::control,
-            [&cache, &backed = *service](const wire::Principal&, const wire::Message&) {
-              backed.back();
-              cache.clear();
-              backed.summaries().forget(std::nullopt);
+            [&backed = *service](const wire::Principal&, const wire::Message&) {
+              backed.clear();
               return wire::Message{};
             });
   server.on(

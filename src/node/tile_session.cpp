@@ -97,7 +97,13 @@ Result<> TileSession::on_frame(wire::Kind kind, ByteView body) {
     const auto ask = ByteReader(body).get<std::uint32_t>();
     const auto found = std::ranges::find(tasks_, ask, [](const auto& entry) { return entry.second.ask; });
     if (found == tasks_.end()) return {};
-    if (Task& task = found->second; task.unanswered > 0) answer(task, [&] { return task.unanswered; });
+    Task& task = found->second;
+    if (task.unanswered > 0) answer(task, [&] { return task.unanswered; });
+    if (!task.background && task.decodes() && reading_for_viewers_ > 0) {
+      const std::size_t withdrawn = extents_.withdraw(task.demand);
+      reading_ -= withdrawn;
+      reading_for_viewers_ -= withdrawn;
+    }
     drop(found);
   } else if (kind == wire::Kind::ask) {
     wire::Ask ask = MT_TRY(wire::Ask::parse(body));

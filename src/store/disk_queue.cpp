@@ -163,6 +163,17 @@ void DiskQueue::hurry(std::span<const std::uint64_t> tags) {
   scheduler_.hurry(tags);
 }
 
+void DiskQueue::withdraw(std::span<const std::uint64_t> tags) {
+  const std::lock_guard lock(mutex_);
+  std::vector<Job*> jobs;
+  scheduler_.withdraw(tags, jobs);
+  for (Job* job : jobs) {
+    Operation& operation = take(job, nullptr);
+    operation.late = true;
+    operation.port->to_answer_.push_back(&operation);
+  }
+}
+
 void DiskQueue::set_throttle(std::size_t disk, const Throttle& throttle) {
   const std::lock_guard lock(mutex_);
   devices_.at(disk).model.set(throttle);

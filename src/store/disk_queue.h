@@ -68,6 +68,8 @@ class DiskQueue {
   void report_slow_failure(const Transfer& transfer, Time now);
 
   void hurry(std::span<const std::uint64_t> tags);  // In rising order.
+  // Answers the queued reads for slices with these tags, which are in rising order, as late.
+  void withdraw(std::span<const std::uint64_t> tags);
   void set_throttle(std::size_t disk, const Throttle& throttle);
   Throttle throttle(std::size_t disk);
   DiskActivity activity(std::size_t disk);

@@ -12,6 +12,13 @@ constexpr std::uint64_t kWindowsInPiece = 64;
 
 std::uint64_t tag_of(VersionId version, ExtentId extent) { return mix64(version) + extent; }
 
+std::vector<std::uint64_t> sorted_tags(VersionId version, std::span<const ExtentId> extents) {
+  std::vector<std::uint64_t> tags(extents.size());
+  std::ranges::transform(extents, tags.begin(), std::bind_front(tag_of, version));
+  std::ranges::sort(tags);
+  return tags;
+}
+
 // Most descriptors are left for connections.
 std::size_t descriptor_budget() {
   rlimit limit{};
@@ -125,10 +132,11 @@ void Reader::abandon(Mailbox& port) {
 }
 
 void Reader::hurry(VersionId version, std::span<const ExtentId> extents) {
-  std::vector<std::uint64_t> tags(extents.size());
-  std::ranges::transform(extents, tags.begin(), std::bind_front(tag_of, version));
-  std::ranges::sort(tags);
-  context_.queue.hurry(tags);
+  context_.queue.hurry(sorted_tags(version, extents));
+}
+
+void Reader::withdraw(VersionId version, std::span<const ExtentId> extents) {
+  context_.queue.withdraw(sorted_tags(version, extents));
 }
 
 // An outdated index is still right about the extents that it has, so only a miss waits for a load.

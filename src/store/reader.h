@@ -21,6 +21,7 @@ class Reader {
   // For a port that is closed: its kept reads are posted to it now, as late.
   void abandon(Mailbox& port);
   void hurry(VersionId version, std::span<const ExtentId> extents);
+  void withdraw(VersionId version, std::span<const ExtentId> extents);
 
   // These two block, and cover every segment that was sealed before the call. They leave the windows that
   // reads have cached alone.

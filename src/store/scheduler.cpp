@@ -115,6 +115,15 @@ void Scheduler::hurry(std::span<const std::uint64_t> tags) {
   }
 }
 
+void Scheduler::withdraw(std::span<const std::uint64_t> tags, std::vector<Job*>& jobs) {
+  for (Disk& disk : disks_) {
+    Lane& lane = disk.lanes[0];
+    lane.for_each([&](Job& job) {
+      if (job.tag != 0 && std::ranges::binary_search(tags, job.tag)) lane.erase(*jobs.emplace_back(&job));
+    });
+  }
+}
+
 void Scheduler::finished(const Run& run, Time when) {
   Disk& disk = disks_.at(run.disk);
   when = std::max(when, disk.progress);

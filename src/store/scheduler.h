@@ -51,6 +51,8 @@ class Scheduler {
   [[nodiscard]] bool add(Job& job);
   // Gives the queued jobs with these tags, which are in rising order, the priority of a slice.
   void hurry(std::span<const std::uint64_t> tags);
+  // Takes the queued reads for slices with these tags, which are in rising order, out into `jobs`.
+  void withdraw(std::span<const std::uint64_t> tags, std::vector<Job*>& jobs);
   void finished(const Run& run, Time when);
   // Call after each batch of the above, and every few milliseconds while `watching`.
   void decide(Time now, Actions& actions);

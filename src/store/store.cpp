@@ -107,6 +107,9 @@ class LoopPort final : public ReadPort {
     port_.submit();
     reader_.hurry(version, extents);
   }
+  void withdraw(VersionId version, std::span<const ExtentId> extents) override {
+    reader_.withdraw(version, extents);
+  }
   void complete() override { port_.complete(); }
 
  private:

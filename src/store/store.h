@@ -76,7 +76,8 @@ enum class Priority : std::uint8_t { slice, prefetch, bulk };
 enum class Outcome : std::uint8_t {
   ok,
   missing,  // Not here, damaged, or unreadable for now.
-  late,     // Not read, because its disk is far behind the node's others or the queue is full.
+  late,     // Not read, because its disk is far behind the node's others, the queue is full, or it was
+            // withdrawn.
 };
 
 struct Found {
@@ -117,6 +118,8 @@ class ReadPort {
   }
   // As in Store.
   virtual void hurry(VersionId version, std::span<const ExtentId> extents) = 0;
+  // The reads of these extents for slices, by any port, are answered as late if no disk has begun them.
+  virtual void withdraw(VersionId version, std::span<const ExtentId> extents) = 0;
   // Answers about 64 extents at most. A `done` may call `read`. The disks get no more of this port's queued
   // reads until it is called, so the loop should come round about every millisecond.
   virtual void complete() = 0;

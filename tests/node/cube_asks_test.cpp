@@ -110,6 +110,7 @@ class CubeAsks : public testing::Test, public SessionHost, public Extents {
   std::mt19937_64 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   std::uint32_t last_ask = 0;
   bool stalled = false;
+  bool withdraws = false;  // Otherwise a cancelled ask's reads have all ended, and are on their way.
   std::size_t unsent = 0;
   std::ptrdiff_t pins = 0;
   // How an extent's read ends, or nothing if it is cached.
@@ -163,6 +164,10 @@ class CubeAsks : public testing::Test, public SessionHost, public Extents {
         ++pins;
       }
     }
+  }
+  std::size_t withdraw(const Demand& demand) override {
+    if (!withdraws) return 0;
+    return std::erase_if(reads, [&](const Arrival& read) { return read.task == demand.task; });
   }
   void unpin(std::span<const geometry::ExtentView> extents) override { pins -= std::ssize(extents); }
   void prefetch(const Demand& /*demand*/, std::span<const ExtentId> /*extents*/) override {}
@@ -315,6 +320,21 @@ TEST_F(CubeAsks, GiveThePictureThatTilesGiveHoweverReadsEnd) {
   }
   EXPECT_GT(cubes, 300);
   EXPECT_GT(declined, 30);
+}
+
+// More are cancelled than the session may have reads.
+TEST_F(CubeAsks, LeaveNoReadWhenTheyAreCancelled) {
+  withdraws = true;
+  fate = [] { return Arrival::Kind::ready; };
+  for (int round = 0; round < 10; ++round) {
+    ask(code_of(kAxial, kLargest).view(), {cube_at({0, 0, 0})});
+    unsent = 0;
+    session->take_turn();
+    ASSERT_GT(reads.size(), 100);
+    const Bytes cancel = wire::number_frame(wire::Kind::cancel, last_ask);
+    EXPECT_TRUE(session->on_frame(wire::Kind::cancel, cancel.view().subspan(wire::kHeaderBytes)));
+    ASSERT_TRUE(reads.empty());
+  }
 }
 
 TEST_F(CubeAsks, LeaveNoPinWhenTheyAreCancelled) {

@@ -33,6 +33,9 @@ struct HeldStore : ExtentCache::Reader {
   void hurry(VersionId /*version*/, std::span<const ExtentId> extents) override {
     std::ranges::copy(extents, std::back_inserter(hurried));
   }
+  void withdraw(VersionId /*version*/, std::span<const ExtentId> extents) override {
+    std::ranges::copy(extents, std::back_inserter(withdrawn));
+  }
   void deliver(const Demand& demand, std::span<const Arrival> arrivals) override {
     for (const Arrival& arrival : arrivals) demand.waiter.lock()->arrive(arrival);
   }
@@ -52,6 +55,7 @@ struct HeldStore : ExtentCache::Reader {
 
   std::deque<store::Reads> held;
   std::vector<ExtentId> hurried;
+  std::vector<ExtentId> withdrawn;
 };
 
 struct Collector : Waiter {
@@ -127,6 +131,23 @@ TEST(CacheDirectory, AWithdrawnExtentGivesUpItsRoomWithItsLastPin) {
     directory.unpin(offsets[7]);
   }
   EXPECT_EQ(directory.reserve(kBytes, {}), offsets[7]);
+}
+
+TEST_F(ExtentCacheTest, AReadIsWithdrawnWithItsLastWaiterAndMadeAgainForALaterOne) {
+  Demand leaving = demand();
+  leaving.task = 2;
+  for (const ExtentId extent : {1, 2}) get(leaving, extent);
+  get(demand(), 2);
+  EXPECT_EQ(cache->withdraw(store, leaving), 2);
+  EXPECT_EQ(cache->withdraw(store, leaving), 0);
+  EXPECT_EQ(store.withdrawn, std::vector<ExtentId>{1});
+  get(demand(), 1);
+  store.answer(store::Outcome::late);
+  ASSERT_EQ(waiter->arrivals.size(), 2);
+  for (const Arrival& arrival : waiter->arrivals) {
+    EXPECT_EQ(arrival.task, 0);
+    EXPECT_EQ(arrival.kind, arrival.extent.id == 1 ? Kind::retry : Kind::late);
+  }
 }
 
 TEST_F(ExtentCacheTest, OneReadServesAPrefetchAndEveryWaiter) {

@@ -215,6 +215,21 @@ TEST_P(PortTest, ASliceAndAHurriedPrefetchOvertakeQueuedWork) {
   for (const ExtentId extent : {148, 149}) EXPECT_EQ(std::ranges::count(loop.order, extent), 1);
 }
 
+TEST_P(PortTest, WithdrawnReadsOfASliceAreLateAndNeverMade) {
+  ASSERT_EQ(store->extents(7), all);
+  slow_down();
+  Loop loop(*store);
+  Loop other(*store);
+  loop.ask_apart(range(0, 140));
+  other.ask_apart(range(100, 150), Priority::bulk);
+  other.port->withdraw(7, range(100, 150));
+  loop.run();
+  other.run();
+  EXPECT_GE(loop.answers[Outcome::ok], 100);
+  EXPECT_GT(loop.answers[Outcome::late], 0);
+  EXPECT_EQ(other.answers[Outcome::ok], 50) << "other work goes on";
+}
+
 TEST_P(PortTest, AVerySlowDiskGivesUpItsReads) {
   Loop loop(*store);
   loop.ask(all);
