@@ -138,6 +138,11 @@ class Machine:
                     break
             os.close(process)
 
+    def lose_node(self) -> None:
+        """It stays away until the next `start`."""
+        (self.home / "lost").touch()
+        self.stop_node(signal.SIGKILL)
+
     def run_node(self, build: str) -> None:
         """Leaves the node alone if it runs that build already."""
         running = self.running()

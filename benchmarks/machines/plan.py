@@ -9,7 +9,8 @@ class Scenario:
     load: float = 1  # The viewers, as a multiple of the peak.
     variants: str = ""  # As for `bench generate`.
     unshared: bool = False  # The viewers are dealt evenly over the slabs.
-    rack_dies_at: int | None = None  # The rack comes back after the run.
+    rack_dies_at: int | None = None  # The rack comes back after the run, unless it stays lost.
+    stays_lost: bool = False
     restarts_at: tuple[int, ...] = ()  # When each of the first racks is stopped and started again.
 
 
@@ -26,6 +27,7 @@ SCENARIOS = {
     "rack": Scenario(30, rack_dies_at=15),  # It is back before a repair begins, so the run can be repeated.
     "rolling": Scenario(50, restarts_at=(12, 20, 28, 36)),
     "repair": Scenario(120, rack_dies_at=15),
+    "loss": Scenario(450, rack_dies_at=15, stays_lost=True),
 }
 
 

@@ -81,7 +81,9 @@ def serve(machine: Machine, run: Run, build: str, steals: list[Json]) -> None:
     record["written_kb"] = writes.result() if writes else []
     record["stolen"] = [min(100, ours + hosts) for ours, hosts in zip(paused.result(), record["stolen"])]
     record |= {"slowed": bool(steals), "crashed": machine.running() is None}
-    if dies_at is not None:
+    if dies_at is not None and run.scenario.stays_lost:
+        machine.lose_node()
+    elif dies_at is not None:
         machine.stop_node(signal.SIGKILL)
         sleep_until(run.zero + run.scenario.seconds)
         machine.run_node(build)

@@ -6,7 +6,6 @@ Run it from the folder that pack.py has filled. README.md has the steps in order
 
 import argparse
 import json
-import signal
 import sys
 import threading
 import time
@@ -178,8 +177,7 @@ def restart(machine: Machine, arguments: argparse.Namespace) -> None:
 def lose(machine: Machine, arguments: argparse.Namespace) -> None:
     """Kills the nodes of the last rack but one. They stay away until the next `start`."""
     if machine.role == "storage" and machine.site.rack(machine.index) == machine.site.racks - 1:
-        (machine.home / "lost").touch()
-        machine.stop_node(signal.SIGKILL)
+        machine.lose_node()
 
 
 def settle(machine: Machine, arguments: argparse.Namespace) -> None:

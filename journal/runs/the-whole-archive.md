@@ -45,3 +45,8 @@ In each run, 20 to 43 of the switches left spare copies, probably because takers
 The lock now wakes one thread. `status` estimates an absent rack's share from the holders alone, as it did for many small scans, and no longer from each scan's placement.
 
 The cells stay as they are, with a row in the known issues. Heirs from other cells would raise the odds of loss several times. Choosing ids by rack would replace the one counter that [keeps ids from being given twice](../whose-id-is-it.md).
+
+## The second visit
+
+**The question, written before the run.** With those changes, on machines of four cores that joined in order, how long does the rack's repair take beside 400 viewers, and do they notice?
+How do the main job with nothing shared, a crowd of 300 and a rolling restart fare on the whole archive? A crowd of 75 was too small to tell designs apart.
