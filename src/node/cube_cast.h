@@ -39,7 +39,7 @@ class CubeCast : public Waiter, public std::enable_shared_from_this<CubeCast> {
   void abandon() { on_step_ = nullptr; }
   [[nodiscard]] bool needs_advance() const { return stalled_; }
   // Null until it has ended.
-  [[nodiscard]] Outcome* outcome() { return ended_ && !busy_ ? &outcome_ : nullptr; }
+  [[nodiscard]] Outcome* outcome() { return !busy_ && ended_ ? &outcome_ : nullptr; }
 
   std::unique_ptr<Renderer::Lease> lease;
 
