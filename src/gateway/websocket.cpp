@@ -11,13 +11,9 @@
 #include <thread>
 
 #include "gateway/api.h"
-#include "gateway/focus.h"
-#include "gateway/guest_slices.h"
 #include "gateway/links.h"
-#include "gateway/outbox.h"
+#include "gateway/panes.h"
 #include "gateway/presentations.h"
-#include "gateway/repeats.h"
-#include "gateway/shared_cuts.h"
 #include "geometry/cut_code.h"
 
 namespace microtome::gateway {
@@ -30,8 +26,6 @@ constexpr std::size_t kMaxMessageBytes = 16 * kKiB;
 constexpr std::size_t kMaxUnsent = 256;  // A reader who lets more answers pile up is cut off.
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kIdleTimeout = 60s;  // Browsers answer the pings that are sent half way.
-constexpr std::size_t kLeastPartBytes = 64 * kKiB;
-constexpr std::size_t kTilePartBytes = 256 * kKiB;
 // What the kernel has taken cannot be cancelled, or overtaken by another pane.
 constexpr int kKernelUnsentBytes = 128 * kKiB;
 // A pong or a Close frame can only go between two frames. With its header, a frame fills Asio's writes.
@@ -48,9 +42,9 @@ Sessions& sessions() {
   return all;
 }
 
-// One viewer. Everything runs on the socket's thread. Its pending operations keep it alive.
+// One viewer's connection. Everything runs on the socket's thread. Its pending operations keep it alive.
 template <class Stream>
-class Session : public std::enable_shared_from_this<Session<Stream>> {
+class Session final : public Panes::Socket, public std::enable_shared_from_this<Session<Stream>> {
  public:
   Session(Stream stream, Commons& commons, Guest guest)
       : socket_(std::move(stream)), commons_(commons), guest_(std::move(guest)) {
@@ -58,7 +52,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   }
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session() { --sessions().count; }
+  ~Session() override { --sessions().count; }
 
   void start(const HttpRequest& upgrade) {
     allows_failover_ = allows_failover(upgrade);
@@ -90,7 +84,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     };
   }
 
-  void spawn(Async<> work) {
+  void spawn(Async<> work) override {
     asio::co_spawn(executor_, std::move(work),
                    [self = this->shared_from_this()](const std::exception_ptr& error) {
                      if (error) self->drop();
@@ -106,6 +100,8 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     };
   }
 
+  std::function<void()> dropper() override { return from_afar(&Session::drop); }
+
   void on_accepted() {
     on_leaving_.emplace(sessions().leaving.get_token(), from_afar(&Session::go_away));
     read();
@@ -120,9 +116,9 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     leave_if_cut_off();
     if (closing_) return;
     if (!message || !message->is_object()) return hang_up({Code::invalid, "a message must be a JSON object"});
-    if (!readers_) return spawn(greet(Params::from_json(*message)));
+    if (!panes_) return spawn(greet(Params::from_json(*message)));
     if (const auto obeyed = obey(*message); !obeyed) return hang_up(obeyed.error());
-    advance();
+    panes_->advance();
     read();
   }
 
@@ -133,16 +129,14 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     deadline_.cancel();
     const auto token = hello.text("type") == "hello" ? hello.text("token") : std::nullopt;
     if (!token) co_return hang_up({Code::denied, "the first message must be a hello with a token"});
-    part_bytes_ = hello.number<std::size_t>("part_bytes");
-    if (part_bytes_) part_bytes_ = std::max(*part_bytes_, kLeastPartBytes);
-    const auto user = std::make_shared<User>(commons_.cluster, guest_.caller(*token));
+    const auto user = user_ = std::make_shared<User>(commons_.cluster, guest_.caller(*token));
     if (const Result<> checked = co_await user->check(0s, Clock::now()); !checked)
       co_return hang_up(checked.error());
     seat_ = commons_.streams.take(user->account());
     if (!seat_) co_return hang_up({Code::overloaded, "the gateway has too many viewers"});
     guest_.place.reset();  // The seat counts it from now on.
-    readers_ = std::make_shared<Readers>(user, false);
-    if (is_guest(*token)) guest_slices_.emplace();
+    panes_ = std::make_unique<Panes>(*this, outbox_, commons_, user, guest_.id,
+                                     hello.number<std::size_t>("part_bytes"));
     Json ready({{"type", "ready"}});
     if (hello.text("tiles")) ready["tiles"] = geometry::kTileFormat;
     send(ready);
@@ -197,193 +191,31 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
       const auto until_bytes = params.number<std::uint64_t>("until_bytes");
       if (!slices && (!until_bytes || message.contains("slices")))
         return fail(Code::invalid, "a credit must have slices, from 0 to 65535, or until_bytes");
-      scrubber_.grant(slices.value_or(0));
+      panes_->grant(slices.value_or(0));
       if (until_bytes) outbox_.allow_until(*until_bytes);
     } else if (type == "cancel" || type == "hurry") {
       const auto id = Params::from_json(message).number<std::uint64_t>("id");
       if (!id) return fail(Code::invalid, "a {} must have an id", type.get<std::string>());
-      type == "cancel" ? cancel(*id) : hurry(*id);
+      type == "cancel" ? panes_->cancel(*id) : panes_->hurry(*id);
     } else if (type == "ping") {
       if (!writing_) send({{"type", "pong"}});  // Any message is an answer.
     } else if (type == "follow" || type == "present") {
-      if (!guest_slices_)
+      if (!is_guest(user_->caller()->token))
         return fail(Code::invalid, "to follow or present, say hello with a presentation's token");
       if (!member_)
-        member_.emplace(*commons_.presentations, readers_->user(), executor_,
+        member_.emplace(*commons_.presentations, user_, executor_,
                         Presentations::Events{from_afar(&Session::write), denier()});
       return member_->obey(message);
     } else if (type != "slice") {
       return fail(Code::invalid,
                   "a message's type must be slice, credit, cancel, hurry, ping, follow or present");
-    } else if (auto wanted = Wanted::parse(message, Clock::now())) {
-      if (guest_slices_) wanted->likeness = likeness_of(message);
-      if (!wanted->queued) {
-        wanted->serial = ++newest_.at(wanted->pane);
-        cutting_.at(wanted->pane).replaced.request_stop();
-      }
-      const std::string scan = wanted->scan;
-      const std::uint32_t pane = wanted->pane;
-      const std::uint64_t min_version = wanted->min_version;
-      if (const auto replaced = scrubber_.want(*std::move(wanted))) pass_over(*replaced);
-      advance();
-      if (scrubber_.waits(pane)) readers_->user()->open_ahead(scan, min_version);
     } else {
-      send_error(wanted.error(),
-                 {{"id", message.value("id", Json(0))}, {"pane", message.value("pane", Json(0))}});
+      panes_->want(message);
     }
     return {};
-  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): as in `advance`.
-
-  void cancel(std::uint64_t id) {
-    std::optional<Wanted> removed = scrubber_.cancel(id);
-    if (!removed && (removed = outbox_.cancel(id))) scrubber_.unsent(*removed);
-    if (removed) return answer_error(*removed, {Code::superseded, "cancelled"});
-    for (Cutting& each : cutting_) {
-      if (each.id != id) continue;
-      each.bulk = false;
-      each.again.reset();
-      each.stop.request_stop();
-    }
-  }
-
-  // Busy nodes may keep a bulk slice waiting. So if one is being cut, and is this request or holds it up, it
-  // is stopped and put back in the queue.
-  void hurry(std::uint64_t id) {
-    const std::optional<std::uint32_t> waits_for = scrubber_.hurry(id);
-    outbox_.hurry(id);
-    for (std::uint32_t pane = 0; pane < kMaxPanes; ++pane) {
-      Cutting& each = cutting_.at(pane);
-      if (!each.bulk || (each.id != id && pane != waits_for)) continue;
-      each.again = each.id == id ? Urgency::foreground : each.again.value_or(Urgency::bulk);
-      each.stop.request_stop();
-    }
-  }
-
-  void pass_over(const Wanted& wanted) {
-    if (wanted.tiles || wanted.queued)
-      answer_error(wanted, {Code::superseded, "a newer request took its place"});
-  }
-
-  // Starts whatever can start now. A wait behind another slice counts towards a request's 2 s. One that ends
-  // with the reader's credit, or with its link, says nothing of the nodes, and does not. Nor does one in the
-  // queue.
-  void advance(bool behind_slice = false) {
-    // A socket's heavy and light slices have different readers, and its panes overtake one another.
-    while (auto outdated = outbox_.take_outdated()) {
-      scrubber_.unsent(*outdated);
-      if (outdated->queued || outdated->serial == newest_.at(outdated->pane)) {
-        scrubber_.want(*std::move(outdated));
-      } else {
-        pass_over(*outdated);
-      }
-    }
-    while (auto wanted = closing_ ? std::nullopt : scrubber_.next()) {
-      if (repeat_at_once(*wanted)) continue;
-      const Time now = Clock::now();
-      if (!behind_slice || wanted->queued) wanted->asked_at += now - std::exchange(wanted->arrived_at, now);
-      const Cutting& cutting = cutting_.at(wanted->pane) = {.id = wanted->id,
-                                                            .stop = std::stop_source(),
-                                                            .bulk = wanted->urgency == Urgency::bulk,
-                                                            .replaced = std::stop_source()};
-      spawn(cut(*std::move(wanted), cutting.stop.get_token()));
-    }
-    write();
   }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it cannot follow a stop source's count of owners.
 
-  [[nodiscard]] std::uint64_t floor_for(const Wanted& wanted) const {
-    return std::max(wanted.min_version, outbox_.floor(wanted.scan));
-  }
-
-  [[nodiscard]] std::string head_for(const Wanted& wanted, const Parcel& parcel) const {
-    const ScanInfo& scan = *parcel.slice.scan;
-    return first_head(
-        wanted, parcel,
-        commons_.cluster.confirmations.holds({scan.name, scan.version, scan.layout_epoch}, Clock::now()));
-  }
-
-  // The last answer to the same request, if it is new enough. Its version has yet to be confirmed.
-  [[nodiscard]] const Parcel* last_answer(const Wanted& wanted) const {
-    const Parcel* last = repeats_.find(wanted);
-    return last != nullptr && last->slice.scan->version >= floor_for(wanted) ? last : nullptr;
-  }
-
-  // Most repeated requests need no wait, and allocating the coroutines' frames would be much of their cost.
-  bool repeat_at_once(const Wanted& wanted) {
-    const Parcel* last = last_answer(wanted);
-    if (last == nullptr || !readers_->user()->is_confirmed(*last->slice.scan)) return false;
-    dropped_[wanted.pane] = false;
-    scrubber_.cut(wanted);
-    outbox_.add_slice(wanted, *last, head_for(wanted, *last), part_bytes_.value_or(SIZE_MAX));
-    return true;
-  }
-
-  Async<Result<Parcel>> fetch(const Wanted* wanted, std::stop_token stop) {
-    const std::uint64_t floor = floor_for(*wanted);
-    if (const Parcel* last = last_answer(*wanted)) {
-      if (co_await readers_->user()->confirm(last->slice.scan)) co_return *last;
-    }
-    SliceOrder order{.scan = wanted->scan,
-                     .request = wanted->request,
-                     .min_version = floor,
-                     .asked_at = wanted->asked_at,
-                     .stop = std::move(stop),
-                     .pane = static_cast<std::uint8_t>(wanted->pane),
-                     .has_waited = dropped_[wanted->pane],
-                     .bulk = wanted->urgency == Urgency::bulk,
-                     .extra_bytes = inside_bytes(*wanted)};
-    if (!guest_slices_) order.when_busy = wanted->when_busy;  // A class shares its cuts, so it has no turns.
-    if (!wanted->queued) order.replaced = cutting_.at(wanted->pane).replaced.get_token();
-    if (wanted->tiles)
-      order.tile_part_bytes = wanted->part_bytes.value_or(part_bytes_.value_or(kTilePartBytes));
-    auto cutting = guest_slices_
-                       ? guest_slices_->cut(commons_, readers_, guest_.id, std::move(order), wanted->likeness)
-                       : cut_slice(commons_, readers_, guest_.id, std::move(order));
-    Parcel parcel = MT_CO_TRY(co_await std::move(cutting));
-    repeats_.keep(*wanted, parcel);
-    if (wanted->focus && parcel.weight == Weight::light) {
-      const auto sort = [&]() -> Result<std::shared_ptr<ops::Tiles>> {
-        return std::make_shared<ops::Tiles>(
-            nearest_first(*parcel.tiles, *parcel.slice.scan, parcel.slice.level, *wanted->focus));
-      };
-      parcel.tiles = MT_CO_TRY(co_await on_pool(commons_.light_encoders, Time::max(), sort));
-    }
-    co_return parcel;
-  }
-
-  Async<> cut(Wanted wanted, std::stop_token stop) {
-    Result<Parcel> parcel = co_await fetch(&wanted, stop);
-    Result<std::string> head = std::unexpected(parcel ? Error() : parcel.error());
-    if (parcel && wanted.inside) {
-      head = co_await on_pool(commons_.encoders(parcel->weight), Time::max(),
-                              [&] { return Result<std::string>(head_for(wanted, *parcel)); });
-    } else if (parcel) {
-      head = head_for(wanted, *parcel);
-    }
-    dropped_[wanted.pane] = !head && head.error().code == Code::superseded && !stop.stop_requested();
-    if (stop.stop_requested()) head = fail(Code::superseded, "cancelled");
-    if (head) {
-      scrubber_.cut(wanted);
-      const std::size_t bytes =
-          wanted.tiles ? SIZE_MAX : mapped_bytes(parcel->slice.pixels.size()) + head->capacity();
-      if (parcel->lease) parcel->lease->await_reader(bytes, Clock::now(), from_afar(&Session::drop));
-      outbox_.add_slice(std::move(wanted), *std::move(parcel), *std::move(head),
-                        part_bytes_.value_or(SIZE_MAX));
-    } else if (const std::optional<Urgency> again = cutting_.at(wanted.pane).again) {
-      scrubber_.failed(wanted);
-      wanted.urgency = *again;
-      scrubber_.put_back(std::move(wanted));
-    } else {
-      scrubber_.failed(wanted);
-      dropped_[wanted.pane] ? pass_over(wanted) : answer_error(wanted, head.error());
-    }
-    advance(/*behind_slice=*/true);
-  }
-
-  void answer_error(const Wanted& wanted, const Error& error) {
-    send_error(error, {{"id", wanted.id}, {"pane", wanted.pane}});
-  }
-
-  void send_error(const Error& error, Json fields) {
+  void send_error(const Error& error, Json fields) override {
     fields.update(error_json(error));
     fields["type"] = "error";
     send(fields);
@@ -397,7 +229,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   }
 
   // The payload goes from the lane's own buffer to the socket.
-  void write() {
+  void write() override {
     if (member_ && !writing_ && outbox_.texts() == 0) {
       if (auto news = member_->take_news()) outbox_.add_text(*std::move(news));
     }
@@ -411,9 +243,9 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
   }
 
   void on_written() {
-    if (writing_->ends) scrubber_.sent(*writing_->ends);
+    if (writing_->ends) panes_->sent(*writing_->ends);
     writing_.reset();
-    advance();
+    panes_ ? panes_->advance() : write();
     if (closing_ && !writing_) say_goodbye(beast::websocket::close_code::policy_error);
   }
 
@@ -433,7 +265,7 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     closing_ = true;
     member_.reset();
     outbox_.cancel_all();
-    for (Cutting& each : cutting_) each.stop.request_stop();
+    if (panes_) panes_->stop();
   }
 
   // Says why, then closes. A reader who does not take that in time is dropped.
@@ -454,33 +286,18 @@ class Session : public std::enable_shared_from_this<Session<Stream>> {
     beast::get_lowest_layer(socket_).close();
   }
 
-  // A pane's latest request to have been started.
-  struct Cutting {
-    std::uint64_t id = 0;
-    std::stop_source stop{std::nostopstate};
-    bool bulk = false;
-    std::optional<Urgency> again{};  // It has been stopped, and is to be put back with this urgency.
-    std::stop_source replaced{std::nostopstate};  // Stopped when a newer request waits for the pane.
-  };
-
   beast::websocket::stream<Stream, /*deflateSupported=*/false> socket_;
   const Executor executor_ = socket_.get_executor();
   asio::steady_timer deadline_{executor_};
   Commons& commons_;
   Guest guest_;
   Turns::Turn seat_;
-  std::shared_ptr<Readers> readers_;
-  Scrubber scrubber_;
-  std::array<std::uint64_t, kMaxPanes> newest_{};  // The serial of each pane's newest request.
-  std::array<Cutting, kMaxPanes> cutting_;
-  std::bitset<kMaxPanes> dropped_;  // The panes whose last cut was dropped as too late.
+  std::shared_ptr<User> user_;
   Outbox outbox_;
-  Repeats repeats_;
-  std::optional<GuestSlices> guest_slices_;      // If the token is a presentation's.
+  std::unique_ptr<Panes> panes_;                 // Once the cluster has accepted the token.
   std::optional<Presentations::Member> member_;  // Once it has said that it follows or presents.
   std::optional<Outbox::Message> writing_;
   beast::flat_buffer incoming_;
-  std::optional<std::size_t> part_bytes_;
   Time alive_at_ = Clock::now();
   Time pinged_at_;
   bool allows_failover_ = false;
