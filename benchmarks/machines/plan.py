@@ -43,6 +43,7 @@ class Site:
     racks: int
     small: bool  # For a rehearsal on one machine.
     computed: bool = False  # The disks are, and hold the whole archive.
+    gb_each: float = 10  # Of real scans, for each storage machine.
 
     def host(self, index: int) -> str:
         return self.hosts.format(index)
@@ -68,7 +69,7 @@ class Site:
                 "disk-mb-per-s": 400,
                 "cache-mb": 4096,
                 "ingest-mb-per-s": 100 * part,
-                "scans-gb": (4600 if self.computed else 2400) * part
+                "scans-gb": (4600 if self.computed else 240 * self.gb_each) * part
                 - (largest_gb if scenario.unshared else 0),
                 "largest-gb": 0 if scenario.unshared else largest_gb,
             }

@@ -223,6 +223,7 @@ def main() -> None:
     parser.add_argument("--results", type=Path, required=True, help="A folder for what report.py reads")
     parser.add_argument("--small", action="store_true", help="Small scans and four viewers, for a rehearsal")
     parser.add_argument("--computed", action="store_true", help="6,000 scans of 45 TB, on computed disks")
+    parser.add_argument("--gb-each", type=float, default=10, help="Of real scans, for each storage machine")
     steps = parser.add_subparsers(required=True)
     for step in start, load, prepare, play, restart, lose, settle, stop:
         options = steps.add_parser(step.__name__, help=step.__doc__)
@@ -261,6 +262,7 @@ def main() -> None:
         arguments.racks,
         arguments.small,
         arguments.computed,
+        arguments.gb_each,
     )
     machine = Machine(site, arguments.index, arguments.home.resolve(), arguments.results)
     for folder in machine.home, machine.results:
