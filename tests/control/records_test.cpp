@@ -121,6 +121,19 @@ TEST(Roster, ReinstalledSeedsKnowFromTheirDisksThatTheyAreNotTheWholeCluster) {
   }
 }
 
+TEST(Roster, HasANewNodesRackOnItsDisksOnceItIsShownAsUp) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.world.machines[4].rack = 7;
+    stage.world.start(4);
+    const auto registered = [&] {
+      return stage.admin.rpc->call({4, "4"}, "node.status", {}, 10s).value().fields.at("registered") == true;
+    };
+    while (!registered()) stage.clock.sleep(1ms);
+    EXPECT_TRUE(stage.world.machines[4].disks.notes["roster"].contains(R"("rack":7)"));
+  });
+}
+
 TEST(Roster, ANodeThatHasLostItAsksTheCatalogsMembersAndNotOnlyTheSeeds) {
   play_both_ways(3, [](Stage& stage) {
     for (NodeId node = 0; node < 8; ++node) stage.world.start(node);

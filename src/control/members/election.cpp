@@ -125,7 +125,10 @@ Result<> Election::register_self(bool has_disk) {
   member.awaited = last.awaited;
   member.returns = last.returns;
   if (std::exchange(row.value, member) != member) MT_TRY(relayed_.put_member(row));
+  const bool is_news = context_.view.get()->members.at(self_.id) != member;
   context_.view.merge({member});
+  // Its disks must tell its rack once it is shown as up. The upkeep reports a failure, and tries again.
+  if (is_news) std::ignore = context_.view.save();
   registered_ = true;
   return {};
 }
