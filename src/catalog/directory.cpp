@@ -331,6 +331,9 @@ class AnyNodeDirectory final : public Directory {
     calls.start(peer, method, fields, kLongCall);
     auto answer = calls.next(Time::max(), stop_.token());
     if (!answer) return std::unexpected(check_stop().error());
+    if (!answer->fields && answer->fields.error().message.starts_with("unknown method"))
+      return fail(Code::invalid, "{}: the node at {} runs another release; upgrade every node first",
+                  answer->fields.error().message, peer.address);
     return std::move(answer->fields);
   }
 

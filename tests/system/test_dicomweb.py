@@ -233,6 +233,19 @@ def test_two_patients_with_one_study_uid_are_two_results(client, gateway):
     assert len({each.SeriesInstanceUID for each in search(gateway, "studies/1.2.88/series")}) == 2
 
 
+def test_a_study_is_given_in_part_beside_a_scan_that_dicom_cannot_hold(client, gateway):
+    ids, study = np.full((3, 4, 4), 2**60, "u8"), "/dicom-web/studies/1.2.78"
+    client.ingest("wide", ids, labels=True, tags={"study_uid": "1.2.78"})
+    assert b"64 bits" in gateway.get(f"{study}/metadata").body
+    client.ingest("narrow", np.ones((2, 4, 4), "u1"), tags={"study_uid": "1.2.78"})
+    metadata, files = gateway.get(f"{study}/metadata"), gateway.get(study)
+    assert (metadata.status, files.status, len(json.loads(metadata.body))) == (206, 206, 2)
+    assert "1 series" in files.headers["Warning"]
+    assert len(parts_of(files._replace(status=200))) == 2
+    for name in "wide", "narrow":
+        client.remove(name)
+
+
 def test_bad_requests_are_named(gateway):
     image = path_of(search(gateway, "instances", Modality="MR")[0])
     statuses = {

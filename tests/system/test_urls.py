@@ -159,6 +159,14 @@ def test_a_broken_listing_is_no_absence(site, spoil):
     assert "listing" in site.refusal(ZARR, "--absent-is-blank", status=3)
 
 
+def test_a_chunk_in_a_content_encoding_is_refused_for_that(site):
+    packed = {"Content-Encoding": "gzip"}
+    chunk = site.root / CHUNK[1:]
+    chunk.write_bytes(gzip.compress(chunk.read_bytes()))
+    site.front.fault = on_fetch(lambda answer: Reply(200, answer().body, {**answer().headers, **packed}))
+    assert "Content-Encoding: gzip" in site.refusal(site.url("http", "a.zarr"))
+
+
 def test_a_failed_look_at_optional_metadata_fails_the_ingest(site):
     site.front.fault = on_fetch(lambda _: Reply(500), "/scans/a.zarr/.zattrs")
     assert "500" in site.refusal(site.url("http", "a.zarr"), status=3)

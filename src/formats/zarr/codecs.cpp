@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "formats/byte_stream.h"
 #include "formats/chunks/array.h"
 #include "formats/text.h"
 
@@ -112,26 +113,32 @@ std::size_t Codecs::filtered_bytes(std::size_t chunk_bytes) const {
 
 Result<Bytes> Codecs::decode(Bytes stored, Sample sample, std::size_t chunk_bytes, Bytes room) const {
   const std::size_t expected = filtered_bytes(chunk_bytes);
+  const bool gzipped = is_gzip(text_of(stored.view()));
+  const auto refuse = [&](std::string_view cause, std::optional<Compression> tried = {}) {
+    constexpr std::string_view kHint =
+        "; if it was stored or sent with `Content-Encoding: gzip`, copy the array without that layer";
+    return fail(Code::invalid, "{}{}", cause, gzipped && tried != Compression::deflate ? kHint : "");
+  };
   for (const Step& step : std::views::reverse(steps_)) {
     room.clear();
     if (step.compression) {
       room.resize(expected + kRoomForChecksums);
       const std::optional<std::size_t> count = decompress(*step.compression, stored.span(), room.span());
-      if (!count) return fail(Code::invalid, "is damaged or truncated: a chunk does not decompress");
+      if (!count) return refuse("is damaged or truncated: a chunk does not decompress", step.compression);
       room.resize(*count);
       std::swap(stored, room);
     } else if (step.shuffled_width != 0) {
       if (stored.empty() || stored.size() % step.shuffled_width != 0)
-        return fail(Code::invalid, "is damaged or truncated: a shuffled chunk ends within an element");
+        return refuse("is damaged or truncated: a shuffled chunk ends within an element");
       room.resize(stored.size());
       unshuffle(stored.view(), step.shuffled_width, room.data());
       std::swap(stored, room);
     } else if (!strip_checksum(stored)) {
-      return fail(Code::invalid, "is damaged: a chunk fails its checksum");
+      return refuse("is damaged: a chunk fails its checksum");
     }
   }
   if (stored.size() != expected)
-    return fail(Code::invalid, "a chunk has {} bytes instead of {}", stored.size(), expected);
+    return refuse(fmt::format("a chunk has {} bytes instead of {}", stored.size(), expected));
   if (delta_) {
     const auto [values, differences] = *delta_;
     if (differences.big_endian) swap_bytes(stored.span(), sample_bytes(differences.sample));

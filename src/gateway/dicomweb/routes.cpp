@@ -114,9 +114,17 @@ Async<Result<Reply>> answer(Call call) {
   if (auto accept = call.request.params.text("accept")) call.request.accept = *std::move(accept);
   MT_CO_TRY(call.request.params.finish());
   if (depth > 0 && (rest.empty() || rest == std::vector<std::string>{"metadata"})) {
-    const Study found = MT_CO_TRY(co_await find_series(call, target));
+    Study found = MT_CO_TRY(co_await find_series(call, target));
+    const auto unfit = [](const Series& series) { return !series.check_size(); };
+    const std::size_t left_out = std::ranges::all_of(found, unfit) ? 0 : std::erase_if(found, unfit);
     std::vector<Images> wanted = MT_CO_TRY(images_of(found, target));
-    co_return co_await (rest.empty() ? send_files : send_metadata)(call, std::move(wanted));
+    Reply reply = MT_CO_TRY(co_await (rest.empty() ? send_files : send_metadata)(call, std::move(wanted)));
+    if (left_out > 0 && reply.status == 200) {
+      reply.status = 206;
+      reply.headers.emplace_back(
+          "Warning", fmt::format("299 microtome \"{} series that DICOM cannot hold left out\"", left_out));
+    }
+    co_return reply;
   }
   if (depth < kLevels.size() || rest.size() != 2 || rest[0] != "frames")
     co_return fail(Code::not_found,
