@@ -64,6 +64,8 @@ def test_a_guest_follows_looks_round_rejoins_and_is_sent_away(start_cluster, bro
             catches_up()
             counts("1 following.")
             assert browser.text("presenting-what") == f"Presenting {NAME}"
+            cluster("set", NAME, "--spacing", "2,2,2")
+            counts("Guests cannot see this new version. Choose End, and present it again.")
             browser.by_id("end-presentation").click()
             wait_until(lambda: "presentation is over" in guest.text("login-reason"))
             assert "bé" not in guest.page_source

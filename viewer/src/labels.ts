@@ -149,7 +149,9 @@ export class Labels {
     const space = new Space(scan);
     const problem = mismatch(image, space);
     if (view.labelsVersion > 0 && view.labelsVersion !== scan.version)
-      this.notify(`Version ${scan.version} of the labels has replaced version ${view.labelsVersion}.`);
+      this.notify(
+        `Version ${scan.version} of the ${scan.labels ? "labels" : "overlay"} has replaced version ${view.labelsVersion}.`,
+      );
     view.labelsVersion = scan.version;
     if (problem) this.refuse(problem, RETRY_MS);
     else this.settle(space, "", Infinity);

@@ -92,8 +92,13 @@ export class Presenting {
     const view = open && encodeLink(open.space.scan, { ...open.view, ...shared }, viewer.active?.name);
     const fits = !!view && view.length <= MAX_VIEW_BYTES;
     if (fits && view !== this.sent) this.send(kept, view);
+    const replaced = comparison.viewers.some(
+      ({ open }) => open?.space.scan.name === kept.name && open.space.scan.version > kept.version,
+    );
     const hindrance = !view
-      ? `Paused until you open version ${kept.version} of that scan again.`
+      ? replaced
+        ? `Guests cannot see this new version. Choose End, and present it again.`
+        : `Paused until you open version ${kept.version} of that scan again.`
       : !fits
         ? "Paused, since this view has too many points to send."
         : this.attendance === null && "Connecting…";
