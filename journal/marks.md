@@ -64,8 +64,31 @@ A backup keeps a mark that the cluster merely lacks, and a restore never undoes 
 | A new sheet whose copies filled it took no change. With 20,000 untouched marks, one edit had to copy them all first | After about 1,000 sheets on a real cluster, an edit failed after 10 s | Such a sheet takes one call's changes too. The slowest of 1,100 calls took 1.6 s |
 | Callers on one node raced for the last sheet | Of 16 at once, the slowest took 3.3 to 9.6 s | They take turns. The slowest took 1.8 to 5.5 s, on a machine that was three times as busy. They are not merged into one write |
 
-One gap is left. If more nodes are given up than may be missing, and the scan is marked before they return, the new sheet outranks theirs. Voxels would come back as a rival.
-Putting the `version_floor` in a sheet's name would keep both, but every reader would then have to merge several logs.
+## Nodes that were given up
+
+If more nodes were given up than may be missing, and the scan was marked before they returned, the new sheet outranked theirs, and their marks were lost. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Merge when a node's sheet is overwritten | The node would have to keep the loser under another name, and a job to fold it in. That is new recovery code for commit records, which scans depend on too |
+| Skip some sheet numbers, as version numbers are skipped | Any gap can be too short, and a ring that has gone round has no free slots |
+| **A log for each `version_floor`** | Chosen. No name is written by both histories, so the ordinary rebuild brings the old sheets back |
+
+A book shows its earlier logs before its own, so a change that was made meanwhile wins. Two things follow. A removal must be carried round the ring while an earlier log has the mark,
+or the mark would return. And a cursor holds a digest of the earlier logs, so a follower gets the whole list when they grow. A cluster that never gave up nodes reads and writes as before.
+
+## A version that names no patient
+
+Only neighbouring versions were compared, so Ann's marks passed to Bo's voxels through an array with no attributes.
+
+| Option | Why not, or why |
+|---|---|
+| End the lineage at the nameless version | A script that stores a filtered copy in place would lose the marks after a day |
+| Compare with the deleted versions | They expire, and a guess after that either leaks or loses |
+| Keep the attributes | The replacement may have been meant to remove them |
+| **Keep their hashes, keyed and salted, in the record** | Chosen. Only a marked scan has them, and they match no other scan's |
+
+A tag is the operator's word that the scan is that patient's, so it parts no marks from their scan.
 
 ## Checked
 

@@ -37,7 +37,19 @@ Each series was ingested into a cluster, and read back through Python.
 
 On nodes of 0.7.2, a PET that 0.7.2 had imported said that it lacks the facts, was still skipped by a new import, and got its SUV from `ingest --replace`.
 
-Unexplained: in series 2, from Philips, the scanner's private factor is 1.3% above ours. It fits the first Acquisition Time, where the Series Time and the Frame Reference Times both say two minutes earlier.
+### Philips' own factor
+
+Three Philips series state a private factor to SUV. Each was solved for the time to which the scanner had decayed the dose.
+
+| Series | Units | Its factor, against the one from the Series Time | The time that it implies |
+|---|---|---|---|
+| 9, Guardian | `CNTS` | Equal | The Series Time, which is also the first Acquisition Time |
+| 2, GEMINI TF | `BQML` | 1.3% above | 123 s after the Series Time. The first Acquisition Time is 124 s after it |
+| 1, GEMINI TF, a late frame of a dynamic scan | `BQML` | 2.5% above, to the factor's three digits | About 237 s after the Series Time, and a minute after the injection. The first frame is not among the files |
+
+So the difference is two minutes of fluorine-18's decay. That scanner seems to decay the dose to the first acquisition, while its Frame Reference Times count from the Series Time.
+The files do not show which of the two the voxels were corrected to, since Philips always writes a Decay Factor of 1. QIBA's and the IBSI's rules both lead to the Series Time, and use the private factor only for counts.
+We keep to them, so that an SUV equals that of other programs which follow them, and the manual states the difference.
 
 **Not built.** A factor for each slice would serve the 5 uncorrected objects, but would have to reach every reader of voxels, and none of the real series needs it.
 

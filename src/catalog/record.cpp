@@ -72,6 +72,8 @@ void to_json(Json& out, const ScanRecord& record) {
   if (!record.pass.empty()) out["pass"] = record.pass;
   if (record.inherited_lineage != 0) out["lineage"] = record.inherited_lineage;
   if (record.has_marks) out["has_marks"] = true;
+  if (const FormerPatient& former = record.former_patient; !former.hashes.empty())
+    out["former_patient"] = std::tie(former.hashes, former.salt, former.voxels_crc32);
 }
 
 void from_json(const Json& in, ScanRecord& record) {
@@ -86,6 +88,9 @@ void from_json(const Json& in, ScanRecord& record) {
   record.pass = in.value("pass", "");
   record.inherited_lineage = in.value("lineage", std::uint64_t{0});
   record.has_marks = in.value("has_marks", false);
+  FormerPatient& former = record.former_patient = {};
+  if (const auto stored = in.find("former_patient"); stored != in.end())
+    former = {stored->at(0), stored->at(1), stored->at(2)};
 }
 
 Json description_of(const ScanRecord& record) {

@@ -13,6 +13,13 @@ namespace microtome::catalog {
 // Binds a version to its scan's name, so that a node can check a token's prefix without the catalog.
 VersionId version_id(std::string_view name, std::uint64_t nonce);
 
+// What earlier versions of a scan said of its patient, and this one does not. The values are keyed hashes.
+struct FormerPatient {
+  Attributes hashes{};
+  std::uint64_t salt = 0;
+  std::uint32_t voxels_crc32 = 0;  // Of the last version that said any of it.
+};
+
 // A committed version. Each of its extents was synced on both of the holders that `layout` names.
 struct ScanRecord {
   ScanInfo info;
@@ -27,6 +34,7 @@ struct ScanRecord {
   std::string pass{};                   // See `add_pass`. It is never stored.
   std::uint64_t inherited_lineage = 0;  // Or 0 if it begins one.
   bool has_marks = false;               // Its lineage has, or once had, marks.
+  FormerPatient former_patient{};       // Only if it had marks then.
 
   // Stands for the scan through its replacements, corrections and renames. Marks belong to it.
   [[nodiscard]] std::uint64_t lineage() const { return inherited_lineage != 0 ? inherited_lineage : id(); }

@@ -43,6 +43,19 @@ TEST(Inheriting, PassesAnSuvOnlyToTheSameVoxels) {
   });
 }
 
+TEST(Inheriting, ATagGivesItsSuvOnlyToDeletedVersionsWithTheSameVoxels) {
+  play_keeping([](Stage& stage) {
+    ScanInfo pet = scan_with({{"pseudonym", "p"}, {"suv_factor", "0.0004"}});
+    for (const std::uint32_t voxels : {11, 12, 12}) {
+      pet.voxels_crc32 = voxels;
+      ASSERT_TRUE(ingest_with(stage, "a", pet));
+    }
+    edited(stage, "a", {.changes = {.tags = {{"suv_factor", "1"}}}});
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, 2}).info.attributes.at("suv_factor"), "1");
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, 1}).info.attributes.at("suv_factor"), "0.0004");
+  });
+}
+
 TEST(Inheriting, AMendBringsBackNoLiftedProtection) {
   play_keeping([](Stage& stage) {
     stage.ingest("a");

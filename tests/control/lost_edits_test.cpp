@@ -242,11 +242,13 @@ void after_forced_rebuild(const std::function<void(Stage&)>& change,
   });
 }
 
-void mark_a(Stage& stage) {
-  const std::vector<MarkChange> changes{
-      {.id = fmt::format("{:016x}", stage.clock.below(1ULL << 60)), .points = std::vector<Vec3>{{1, 2, 3}}}};
+void mark_a_with(Stage& stage, std::size_t count, const std::string& text) {
+  std::vector<MarkChange> changes(count, {.points = std::vector<Vec3>{{1, 2, 3}}, .text = text});
+  for (MarkChange& change : changes) change.id = fmt::format("{:016x}", stage.clock.below(1ULL << 60));
   EXPECT_TRUE(stage.directory().call(catalog::ChangeMarks("a", 0, changes, {})));
 }
+
+void mark_a(Stage& stage) { mark_a_with(stage, 1, ""); }
 
 std::size_t marks_of_a(Stage& stage) {
   return catalog::read_marks(stage.directory(), "a").value().marks.size();
@@ -260,9 +262,40 @@ TEST(LostEdits, MarksComeBackWithNodesThatWereGivenUp) {
 }
 
 TEST(LostEdits, MarksOfNodesThatWereGivenUpJoinThoseMadeMeanwhile) {
-  after_forced_rebuild(mark_a, mark_a, [](Stage& stage) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marks_of_a(stage), 2), "marks_of_a");
-  });
+  after_forced_rebuild(mark_a, mark_a, [](Stage& stage) { EXPECT_EQ(marks_of_a(stage), 2); });
+}
+
+TEST(LostEdits, SheetsThatReturnReachAFollowerUndoNoRemovalAndArePurged) {
+  catalog::MarkPage seen;
+  const auto fill_sheets = [](Stage& stage) {
+    for (int batch = 0; batch < 3; ++batch) mark_a_with(stage, 20, std::string(1900, 'x'));
+  };
+  const auto remove_the_first = [&](Stage& stage) {
+    const Mark first = catalog::read_marks(stage.directory(), "a").value().marks.at(0);
+    const std::vector<MarkChange> removal{{MarkAction::remove, first.id, first.revision}};
+    EXPECT_TRUE(stage.directory().call(catalog::ChangeMarks("a", 0, removal, {})));
+    seen = catalog::read_marks(stage.directory(), "a").value();
+  };
+  const auto check = [&](Stage& stage) {
+    const catalog::MarkPage page = catalog::read_marks(stage.directory(), "a", seen.cursor).value();
+    EXPECT_TRUE(page.whole && !page.incomplete);
+    EXPECT_EQ(std::ranges::count(page.marks, false, &Mark::removed), 60);
+    EXPECT_EQ(std::ranges::count(page.marks, true, &Mark::removed), 1);
+    mark_a(stage);
+    EXPECT_EQ(catalog::read_marks(stage.directory(), "a", page.cursor).value().marks.size(), 1);
+    EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge}));
+    stage.clock.sleep(30s);
+    for (const auto& [key, entry] : stage.world.catalog.entries)
+      EXPECT_FALSE(entry.value.contains("live_marks"));
+  };
+  const auto mark_everywhere = [](Stage& stage) {
+    for (const NodeId node : {0, 1}) stage.world.kill(node);
+    stage.clock.sleep(10s);
+    mark_a(stage);
+    for (const NodeId node : {0, 1}) stage.world.start(node);
+    stage.clock.sleep(1s);
+  };
+  after_forced_rebuild(fill_sheets, remove_the_first, check, mark_everywhere);
 }
 
 TEST(LostEdits, AProtectedScanThatOutlastsALostRemovalGetsNoNumberThatWasGiven) {

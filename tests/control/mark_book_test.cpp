@@ -48,7 +48,8 @@ struct Follower {
   int restarts = 0;
 };
 
-TEST(MarkBook, LosesNoLiveMarkAsItGoesRound) {
+// A new log begins at each of those steps.
+void go_round(const std::set<std::uint64_t>& floors) {
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): repeatable.
   Book book(kSmall);
   std::map<std::string, std::string> model;
@@ -56,6 +57,7 @@ TEST(MarkBook, LosesNoLiveMarkAsItGoesRound) {
   Follower lazy;
   int refusals = 0;
   for (std::uint64_t step = 1; step <= 4000; ++step) {
+    if (floors.contains(step)) book = book.successor();
     MarkChange change = point(step, std::string(random() % 90, 'x'));
     // The first marks are never touched again, so they are carried on each time.
     if (model.size() > 12 && random() % 4 > 0) {
@@ -70,7 +72,7 @@ TEST(MarkBook, LosesNoLiveMarkAsItGoesRound) {
     if (made) model[made->id] = made->text;
     if (made && made->removed) model.erase(made->id);
     ASSERT_LE(model.size(), kSmall.most_marks);
-    ASSERT_EQ(book.last()->live_marks, model.size());
+    ASSERT_EQ(book.open_sheet().live_marks, model.size());
     eager.catch_up(book);
     ASSERT_EQ(eager.texts, model) << step;
     if (step % 200 != 0) continue;
@@ -79,9 +81,13 @@ TEST(MarkBook, LosesNoLiveMarkAsItGoesRound) {
   }
   EXPECT_GT(book.last()->number, 20 * kSmall.ring);
   EXPECT_GT(refusals, 0);
-  EXPECT_EQ(eager.restarts, 1);
+  EXPECT_EQ(eager.restarts, 1 + floors.size());
   EXPECT_GT(lazy.restarts, 10);
 }
+
+TEST(MarkBook, LosesNoLiveMarkAsItGoesRound) { go_round({}); }
+
+TEST(MarkBook, BringsNoRemovedMarkBackFromAnEarlierLog) { go_round({30, 400, 410}); }
 
 TEST(MarkBook, UndoesStepByStepAndAnEditBringsARemovedMarkBack) {
   Book book;

@@ -1,8 +1,6 @@
 // Marks stay with their scan, outlast what it outlasts, and end with it.
 #include "catalog/marks.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "control/kv/seal.h"
 #include "edits.h"
 #include "seeds.h"
@@ -79,6 +77,19 @@ TEST(Marks, OfManyReadersAtOnceLoseNoRaceOnOneNode) {
   });
 }
 
+TEST(Marks, ANodeThatLacksACallIsNamed) {
+  play_keeping([](Stage& stage) {
+    stage.ingest("a");
+    for (auto& [id, machine] : stage.world.machines) {
+      machine.running->methods.at("scan.mark").handler = [](const auto&, const auto&) {
+        return fail(Code::invalid, "unknown method \"scan.mark\"");
+      };
+    }
+    const std::string message = add(stage, "a", "early").error().message;
+    EXPECT_TRUE(message.contains("upgrade every node")) << message;
+  });
+}
+
 TEST(Marks, AreRefusedWhileNodesCanGoBack) {
   play_keeping([](Stage& stage) {
     stage.ingest("a");
@@ -123,15 +134,34 @@ TEST(Marks, NeverPassToAnotherScanOfTheName) {
   });
 }
 
-TEST(KnownIssues, MarksDoNotPassToAnotherPatientThroughAVersionThatNamesNone) {
-  play_marked([](Stage& stage) {
-    edited(stage, "a", {.changes = {.tags = {{"patient_name", "Ann"}}}});
-    ASSERT_TRUE(ingest_with(stage, "a", other_voxels()));
-    ScanInfo third = scan_with({{"patient_name", "Bo"}});
-    third.voxels_crc32 = 8;
-    ASSERT_TRUE(ingest_with(stage, "a", third));
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(texts(stage, "a"), Texts()), "nodule outdated");
+// Ann's marked scan gets these versions, and all before the last expire.
+void expect_after_versions(const std::vector<std::pair<std::uint32_t, Attributes>>& versions,
+                           const Texts& expected) {
+  play_marked([&](Stage& stage) {
+    ASSERT_TRUE(ingest_with(stage, "a", other_voxels({{"patient_name", "Ann"}, {"patient_sex", "F"}})));
+    ASSERT_TRUE(stage.directory().call("cluster.settings", {{"keep_deleted_s", 1}}));
+    for (const auto& [voxels, attributes] : versions) {
+      stage.clock.sleep(10s);
+      ScanInfo info = scan_with(attributes);
+      info.voxels_crc32 = voxels;
+      ASSERT_TRUE(ingest_with(stage, "a", info));
+      if (attributes.empty()) EXPECT_FALSE(dump(stage.directory().open("a").value()).contains("Ann"));
+    }
+    EXPECT_EQ(texts(stage, "a"), expected) << dump(versions);
   });
+}
+
+TEST(Marks, DoNotPassToAnotherPatientThroughVersionsThatNameNone) {
+  const Attributes bo{{"patient_name", "Bo"}, {"patient_sex", "F"}};
+  expect_after_versions({{8, {}}, {9, bo}}, {});
+  expect_after_versions({{8, {}}, {8, bo}}, {});
+  expect_after_versions({{7, {}}, {8, {{"patient_sex", "F"}}}, {9, {}}, {10, bo}}, {});
+}
+
+TEST(Marks, StayWithTheirPatientOrTheirVoxelsThroughVersionsThatNameNone) {
+  const Attributes bo{{"patient_name", "Bo"}};
+  expect_after_versions({{8, {}}, {9, {{"patient_name", "Ann"}}}}, {"nodule outdated"});
+  expect_after_versions({{7, {}}, {7, bo}, {8, {}}, {9, bo}}, {"nodule outdated"});
 }
 
 TEST(Marks, FollowARenameAndLeaveTheVersionsThatStay) {

@@ -13,10 +13,6 @@ std::size_t live_bytes_of(const Mark* mark) {
   return mark == nullptr || mark->removed ? 0 : dump(*mark).size();
 }
 
-Position position_at(const Sheet& sheet, std::size_t marks) {
-  return {sheet.number, marks, marks == 0 ? 0 : crc32(bytes_of(dump(sheet.marks.at(marks - 1))))};
-}
-
 }  // namespace
 
 Result<Sheet> Sheet::parse(const std::string& text) try {
@@ -41,8 +37,16 @@ void Sheet::push(Mark mark, std::size_t mark_bytes) {
   bytes += mark_bytes;
 }
 
+Book Book::successor() const {
+  Book next = *this;
+  next.earlier_ = sheets_.size();
+  for (const auto& sheet : sheets_ | std::views::drop(earlier_))
+    next.earlier_check_ = mix64(next.earlier_check_ + sheet->number + (sheet->marks.size() << 32U) + 1);
+  return next;
+}
+
 std::uint64_t Book::open_number() const {
-  return sheets_.empty() ? 0 : last()->number + (last()->full ? 1 : 0);
+  return last() == nullptr ? 0 : last()->number + (last()->full ? 1 : 0);
 }
 
 std::size_t Book::bytes() const {
@@ -63,39 +67,63 @@ const Mark* Book::find(const std::string& id, std::uint64_t revision) const {
   return nullptr;
 }
 
+Position Book::position_at(std::size_t index, std::size_t marks) const {
+  const std::uint64_t check = marks == 0 ? 0 : crc32(bytes_of(dump(sheets_.at(index)->marks.at(marks - 1))));
+  // A place in the earlier logs gets another number when its own log goes round.
+  const std::uint64_t shift = index < earlier_ ? mix64(first_number()) : 0;
+  return {first_number() + index, marks, check ^ earlier_check_ ^ shift};
+}
+
+std::uint64_t Book::first_number() const {
+  return (own() == 0 ? 0 : sheets_.at(earlier_)->number) - earlier_;
+}
+
 Book::Page Book::since(std::optional<Position> position, std::size_t most_bytes) const {
-  if (sheets_.empty()) return {.whole = !position || position->sheet + position->marks > 0};
-  const std::uint64_t first = sheets_.front()->number;
+  if (sheets_.empty()) return {.whole = !position || position->sheet != 0 || position->marks != 0};
   const auto is_known = [&](const Position& at) {
-    if (at.sheet < first || at.sheet > last()->number) return false;
-    const Sheet& sheet = *sheets_.at(at.sheet - first);
-    return at.marks <= sheet.marks.size() && position_at(sheet, at.marks).check == at.check;
+    const std::size_t index = at.sheet - first_number();
+    return index < sheets_.size() && at.marks <= sheets_.at(index)->marks.size() &&
+           position_at(index, at.marks).check == at.check;
   };
   Page page{.whole = !position || !is_known(*position)};
-  const Position start = page.whole ? Position{first} : *position;
-  std::uint64_t end = start.sheet;
-  for (std::size_t bytes = 0; end < last()->number && bytes < most_bytes;)
-    bytes += sheets_.at(++end - first)->bytes;
-  page.more = end < last()->number;
-  page.end = position_at(*sheets_.at(end - first), sheets_.at(end - first)->marks.size());
+  const std::size_t start = page.whole ? 0 : position->sheet - first_number();
+  std::size_t end = start;
+  for (std::size_t bytes = 0; end + 1 < sheets_.size() && bytes < most_bytes;)
+    bytes += sheets_.at(++end)->bytes;
+  page.more = end + 1 < sheets_.size();
+  page.end = position_at(end, sheets_.at(end)->marks.size());
   std::unordered_set<std::string_view> seen;
-  for (const auto& sheet : sheets_ | std::views::drop(start.sheet - first) | std::views::reverse) {
-    const std::size_t skipped = sheet->number == start.sheet ? start.marks : 0;
-    for (const Mark& mark : sheet->marks | std::views::drop(skipped) | std::views::reverse) {
-      if (seen.insert(mark.id).second && sheet->number <= end) page.marks.push_back(mark);
+  for (const std::size_t index : std::views::iota(start, sheets_.size()) | std::views::reverse) {
+    const std::size_t skipped = index == start && !page.whole ? position->marks : 0;
+    for (const Mark& mark : sheets_.at(index)->marks | std::views::drop(skipped) | std::views::reverse) {
+      if (seen.insert(mark.id).second && index <= end) page.marks.push_back(mark);
     }
   }
   std::ranges::reverse(page.marks);
   return page;
 }
 
+bool Book::earlier_logs_have(const std::string& id) const {
+  return std::ranges::any_of(sheets_ | std::views::take(earlier_),
+                             [&](const auto& sheet) { return sheet->last_places.contains(id); });
+}
+
 Sheet Book::open_sheet() const {
-  if (sheets_.empty()) return {};
-  if (!last()->full) return *last();
-  Sheet sheet{.number = open_number(), .live_marks = last()->live_marks, .live_bytes = last()->live_bytes};
-  if (sheets_.size() + 1 < bounds_.ring) return sheet;
+  if (last() != nullptr && !last()->full) return *last();
+  Sheet sheet{.number = open_number()};
+  if (earlier_ > 0) {  // They may have grown since the last count.
+    for (const Mark& mark : since(std::nullopt, SIZE_MAX).marks) {
+      sheet.live_marks += mark.removed ? 0 : 1;
+      sheet.live_bytes += live_bytes_of(&mark);
+    }
+  } else if (last() != nullptr) {
+    sheet.live_marks = last()->live_marks;
+    sheet.live_bytes = last()->live_bytes;
+  }
+  if (own() + 1 < bounds_.ring) return sheet;
   for (const Mark& mark : sheets_.at(sheets_.size() + 1 - bounds_.ring)->marks) {
-    if (!mark.removed && find(mark.id) == &mark) sheet.push(mark, live_bytes_of(&mark));
+    if (find(mark.id) == &mark && (!mark.removed || earlier_logs_have(mark.id)))
+      sheet.push(mark, dump(mark).size());
   }
   sheet.full = sheet.bytes >= bounds_.most_copied_bytes;
   return sheet;
@@ -125,10 +153,10 @@ Result<> Book::append(Sheet& open, const std::vector<Mark>& states) const {
 }
 
 void Book::put(Sheet sheet) {
-  if (!sheets_.empty() && last()->number == sheet.number) sheets_.pop_back();
-  MT_CHECK(sheets_.empty() || last()->number + 1 == sheet.number);
+  if (last() != nullptr && last()->number == sheet.number) sheets_.pop_back();
+  MT_CHECK(last() == nullptr || last()->number + 1 == sheet.number);
   sheets_.push_back(std::make_shared<const Sheet>(std::move(sheet)));
-  if (sheets_.size() > bounds_.ring) sheets_.pop_front();
+  if (own() > bounds_.ring) sheets_.erase(sheets_.begin() + static_cast<std::ptrdiff_t>(earlier_));
 }
 
 }  // namespace microtome::control

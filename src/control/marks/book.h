@@ -3,6 +3,9 @@
 // The log is cut into numbered sheets, and only the last one changes. Sheet N takes the place of sheet
 // N - `ring`. So that this loses no mark, a sheet begins with a copy of the live marks whose latest state is
 // on the sheet that will go next. Earlier states and removed marks last until their sheet goes.
+//
+// Nodes that are given up may return with sheets that the others lack. So each rise of the version floor
+// begins another log, which overwrites none of theirs. A book shows its earlier logs before its own.
 #pragma once
 
 #include <deque>
@@ -42,7 +45,7 @@ struct Sheet {
 
 // The place after so many marks of a sheet.
 struct Position {
-  std::uint64_t sheet = 0;
+  std::uint64_t sheet = 0;  // Its number. Those of earlier logs count back from its own log's first.
   std::size_t marks = 0;
   std::uint64_t check = 0;  // Tells two histories apart.
 };
@@ -51,9 +54,11 @@ struct Position {
 class Book {
  public:
   explicit Book(BookBounds bounds = {}) : bounds_(bounds) {}
+  // An empty log that follows all of this book's.
+  [[nodiscard]] Book successor() const;
 
   [[nodiscard]] const BookBounds& bounds() const { return bounds_; }
-  [[nodiscard]] const Sheet* last() const { return sheets_.empty() ? nullptr : sheets_.back().get(); }
+  [[nodiscard]] const Sheet* last() const { return own() == 0 ? nullptr : sheets_.back().get(); }
   // The number of the sheet that the next change goes to.
   [[nodiscard]] std::uint64_t open_number() const;
   [[nodiscard]] std::size_t bytes() const;
@@ -79,8 +84,15 @@ class Book {
   void put(Sheet sheet);
 
  private:
+  [[nodiscard]] std::size_t own() const { return sheets_.size() - earlier_; }
+  [[nodiscard]] Position position_at(std::size_t index, std::size_t marks) const;
+  [[nodiscard]] std::uint64_t first_number() const;
+  [[nodiscard]] bool earlier_logs_have(const std::string& id) const;
+
   BookBounds bounds_;
-  std::deque<std::shared_ptr<const Sheet>> sheets_;  // With numbers in a row.
+  std::deque<std::shared_ptr<const Sheet>> sheets_;  // Those of the earlier logs, and then its own in a row.
+  std::size_t earlier_ = 0;                          // The count of the former.
+  std::uint64_t earlier_check_ = 0;                  // Changes when they do.
 };
 
 }  // namespace microtome::control

@@ -1,5 +1,7 @@
 #include "control/marks/library.h"
 
+#include <charconv>
+
 namespace microtome::control {
 namespace {
 
@@ -8,8 +10,11 @@ constexpr std::size_t kMostKeptBooks = 1024;
 
 std::string sheets_of(std::uint64_t lineage) { return fmt::format("{}marks-{:016x}-", kSheetSign, lineage); }
 
-std::string sheet_name(std::uint64_t lineage, const Book& book, std::uint64_t number) {
-  return fmt::format("{}{:04}", sheets_of(lineage), number % book.bounds().ring);
+std::uint64_t floor_in(std::string_view sheet_name) {
+  std::uint64_t floor = 0;
+  if (const std::size_t sign = sheet_name.find('@'); sign != std::string_view::npos)
+    std::from_chars(sheet_name.begin() + sign + 1, sheet_name.end(), floor);
+  return floor;
 }
 
 // Absent if the name has never had one, or it was erased.
@@ -34,35 +39,51 @@ Result<std::vector<ScanRow>> read_sheet_rows(const Context& context, std::uint64
   }
 }
 
-// A sheet is begun only once the one before it is full and replicated. So a full sheet that has a successor
-// needs no confirming, and any other is read again.
-Result<Library::Kept> Library::load(const Context& context, std::uint64_t lineage) {
-  std::map<std::uint64_t, Sheet> sheets;
+std::string Library::sheet_name(const Kept& kept, std::uint64_t number) {
+  return fmt::format("{}{:04}{}", sheets_of(kept.lineage), number % kept.book.bounds().ring,
+                     kept.floor == 0 ? "" : fmt::format("@{}", kept.floor));
+}
+
+Result<std::optional<Library::Kept>> Library::load(const Context& context, std::uint64_t lineage,
+                                                   std::uint64_t floor) {
+  std::map<std::uint64_t, Sheets> logs{{0, {}}, {floor, {}}};
   for (const ScanRow& row : MT_TRY(read_sheet_rows(context, lineage))) {
-    if (auto sheet = MT_TRY(sheet_in(row))) std::swap(sheets[sheet->number], *sheet);
+    if (auto sheet = MT_TRY(sheet_in(row)))
+      std::swap(logs[floor_in(row.value.commit.name)][sheet->number], *sheet);
   }
   Kept kept{lineage, Book()};
-  if (sheets.empty()) return kept;
+  for (auto& [its_floor, sheets] : logs) {
+    if (its_floor != 0 && !MT_TRY(follow(context, kept))) return std::nullopt;
+    kept = {lineage, kept.book.successor(), its_floor};
+    MT_TRY(load_log(context, kept, std::move(sheets)));
+  }
+  return kept;
+}
+
+// A sheet is begun only once the one before it is full and replicated. So a full sheet that has a successor
+// needs no confirming, and any other is read again.
+Result<> Library::load_log(const Context& context, Kept& kept, Sheets sheets) {
+  if (sheets.empty()) return {};
   const std::uint64_t last = sheets.rbegin()->first;
   for (std::uint64_t number = last - std::min(last, kept.book.bounds().ring - 1); number < last; ++number) {
     std::optional<Sheet> sheet;
     if (auto found = sheets.extract(number)) sheet = std::move(found.mapped());
     if (!sheet || !sheet->full)
-      sheet = MT_TRY(sheet_in(MT_TRY(read_name(context, sheet_name(lineage, kept.book, number)))));
+      sheet = MT_TRY(sheet_in(MT_TRY(read_name(context, sheet_name(kept, number)))));
     if (sheet && sheet->number > number) return contended("the scan's marks");
     if (!sheet || sheet->number < number) sheet = Sheet{.number = number, .lost = true};
     sheet->lost |= !std::exchange(sheet->full, true);
     kept.book.put(*std::move(sheet));
   }
   kept.book.put(std::move(sheets.at(last)));
-  return kept;
+  return {};
 }
 
 Result<std::optional<ScanRow>> Library::follow(const Context& context, Kept& kept) {
   Book& book = kept.book;
   const bool confirmed = book.last() == nullptr || kept.last != Rank();
   for (std::uint64_t number = confirmed ? book.open_number() : book.last()->number;; ++number) {
-    ScanRow row = MT_TRY(read_name(context, sheet_name(kept.lineage, book, number)));
+    ScanRow row = MT_TRY(read_name(context, sheet_name(kept, number)));
     const bool begun = book.last() != nullptr && book.last()->number == number;
     if (begun && row.value.commit.rank() == kept.last) return row;
     std::optional<Sheet> sheet = MT_TRY(sheet_in(row));
@@ -78,10 +99,15 @@ Result<std::optional<ScanRow>> Library::follow(const Context& context, Kept& kep
 
 Result<OpenBook> Library::read(const Context& context, std::uint64_t lineage) {
   for (int attempt = 0; attempt < kSwapAttempts; ++attempt) {
-    const catalog::Revision meta = MT_TRY(read_sound_meta(context)).modified;
+    const Row<Meta> settled = MT_TRY(read_sound_meta(context));
+    const catalog::Revision meta = settled.modified;
+    // The catalog may have gone back to before a rise.
+    const std::uint64_t floor =
+        std::max(settled.value.settings.version_floor, context.view.get()->settings.version_floor);
     std::optional<Kept> kept = attempt == 0 ? recall(lineage, meta) : std::nullopt;
-    const bool loads = !kept;
-    if (loads) kept = MT_TRY(load(context, lineage));
+    const bool loads = !kept || kept->floor < floor;
+    if (loads) kept = MT_TRY(load(context, lineage, floor));
+    if (!kept) continue;
     std::optional<ScanRow> row = MT_TRY(follow(context, *kept));
     // A damaged sheet may have been deleted meanwhile, and would seem lost.
     if (!row || (loads && MT_TRY(read_sound_meta(context)).modified != meta)) continue;

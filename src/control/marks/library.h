@@ -28,12 +28,18 @@ class Library {
   struct Kept {
     std::uint64_t lineage = 0;
     Book book;
+    std::uint64_t floor = 0;     // Of its own log.
     catalog::Revision meta = 0;  // A rebuild changes it, and may bring back a sheet.
     Rank last{};                 // Of its last sheet.
     std::size_t bytes = 0;
   };
 
-  static Result<Kept> load(const Context& context, std::uint64_t lineage);
+  using Sheets = std::map<std::uint64_t, Sheet>;  // By number.
+
+  static std::string sheet_name(const Kept& kept, std::uint64_t number);
+  // Absent if an earlier log changed meanwhile.
+  static Result<std::optional<Kept>> load(const Context& context, std::uint64_t lineage, std::uint64_t floor);
+  static Result<> load_log(const Context& context, Kept& kept, Sheets sheets);
   // Absent if the book has gone round its ring, or has lost its end, since it was read.
   static Result<std::optional<ScanRow>> follow(const Context& context, Kept& kept);
   std::optional<Kept> recall(std::uint64_t lineage, catalog::Revision meta);

@@ -15,14 +15,36 @@ std::uint64_t left_by(const catalog::ScanRecord& record, std::uint32_t renames) 
   return mix64(mix64(record.id()) + renames);
 }
 
+// A replacement may be meant to remove the identity. So the hashes tell a reader nothing, and match no other
+// scan's.
+Attributes hashed_identity(const Attributes& attributes, std::uint64_t salt, std::string_view key) {
+  constexpr std::size_t kDigits = 12;
+  Attributes hashes;
+  for (const auto& [name, value] : attributes) {
+    if (names_patient(name) && !value.empty())
+      hashes[name] = catalog::keyed_hash(key, fmt::format("patient/{}/{}", salt, value)).substr(0, kDigits);
+  }
+  return hashes;
+}
+
 }  // namespace
 
-void inherit_lineage(const catalog::ScanRecord& current, catalog::ScanRecord& next) {
-  if (other_patients(current.info.attributes, next.info.attributes) &&
-      current.info.voxels_crc32 != next.info.voxels_crc32)
-    return;
+void inherit_lineage(const catalog::ScanRecord& current, catalog::ScanRecord& next, std::string_view key) {
+  catalog::FormerPatient known = current.former_patient;
+  if (known.hashes.empty()) known.salt = current.id();
+  const Attributes stated = hashed_identity(next.info.attributes, known.salt, key);
+  const bool differs_from_current = other_patients(current.info.attributes, next.info.attributes);
+  for (auto& [name, hash] : hashed_identity(current.info.attributes, known.salt, key)) {
+    if (differs_from_current || !stated.contains(name)) known.voxels_crc32 = current.info.voxels_crc32;
+    known.hashes[name] = std::move(hash);
+  }
+  const bool differs = other_patients(known.hashes, stated);
+  if (differs && known.voxels_crc32 != next.info.voxels_crc32) return;
   next.inherited_lineage = current.lineage();
   next.has_marks = current.has_marks;
+  if (differs || !current.has_marks) return;  // The same voxels under another identity correct it.
+  std::erase_if(known.hashes, [&](const auto& one) { return stated.contains(one.first); });
+  next.former_patient = std::move(known);
 }
 
 void leave_behind(CommitRecord& commit, const catalog::ScanRecord& leaving) {

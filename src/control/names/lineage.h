@@ -8,8 +8,9 @@
 
 namespace microtome::control {
 
-// For an ingest that replaces `current`. Other voxels of another patient are another scan.
-void inherit_lineage(const catalog::ScanRecord& current, catalog::ScanRecord& next);
+// For an ingest that replaces `current`. Other voxels of another patient are another scan, even if the
+// versions between named nobody. `key` is the nodes' secret.
+void inherit_lineage(const catalog::ScanRecord& current, catalog::ScanRecord& next, std::string_view key);
 
 // Gives a lineage of their own to the versions that stay while `leaving` goes to another name.
 void leave_behind(CommitRecord& commit, const catalog::ScanRecord& leaving);

@@ -7,6 +7,7 @@
 
 #include "base/attributes.h"
 #include "base/label_table.h"
+#include "base/suv.h"
 #include "catalog/edits.h"
 #include "catalog/likeness.h"
 #include "control/names/lineage.h"
@@ -68,9 +69,9 @@ std::string value_of(const Attributes& attributes, const std::string& key) {
   return attributes.contains(key) ? attributes.at(key) : "";
 }
 
-bool names_patient(const std::string& key) { return key == "pseudonym" || key.starts_with("patient"); }
-
 }  // namespace
+
+bool names_patient(const std::string& key) { return key == "pseudonym" || key.starts_with("patient"); }
 
 bool other_patients(const Attributes& one, const Attributes& other) {
   const auto differs = [&](const auto& stated) {
@@ -136,8 +137,9 @@ void drop_outdated_tags(CommitRecord& commit) {
   }
 }
 
-Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const Attributes& now,
+Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const ScanInfo& tagged,
                           const Attributes& tags) {
+  const Attributes& now = tagged.attributes;
   if (other_patients(tags, now)) return false;  // They say that these voxels are someone else's.
   const std::size_t bytes_before = dump(commit.deleted).size();
   bool changed = false;
@@ -150,7 +152,8 @@ Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const Attr
     const bool newest = commit.stored(old.record.id()) == &old.record;
     Attributes& kept = old.record.info.attributes;
     const Attributes before = kept;
-    for (const auto& [key, value] : tags) {
+    const bool same_voxels = old.record.info.voxels_crc32 == tagged.voxels_crc32;
+    for (const auto& [key, value] : same_voxels ? tags : without_suv(tags)) {
       const bool shared = theirs.contains(key) && theirs.at(key) == value_of(now, key);
       if (key.starts_with("import_") || !(same_patient || shared) || value_of(theirs, key) == value) continue;
       kept.erase(key);

@@ -7,6 +7,7 @@
 
 namespace microtome::control {
 
+bool names_patient(const std::string& key);
 // Whether some part of the patient's identity is stated by both, and differs. A pseudonym outweighs the rest.
 bool other_patients(const Attributes& one, const Attributes& other);
 
@@ -27,11 +28,11 @@ Attributes attributes_of(const CommitRecord& commit, const catalog::ScanRecord& 
 // Erases, from earlier descriptions of the current voxels, the values that those no longer have.
 void drop_outdated_tags(CommitRecord& commit);
 
-// Passes tags that a version with the attributes `now` is about to get on to the same patient's deleted
+// Passes tags that the version `tagged` is about to get on to the same patient's deleted
 // versions up to the end of `tenure`, so that an `undelete` does not undo them. Without a pseudonym, only the
-// values that the two share change, and only within the tenure. Returns whether any did. See
-// `check_undo_room` for its failure.
-Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const Attributes& now,
+// values that the two share change, and only within the tenure. An SUV passes only to the same voxels.
+// Returns whether any did. See `check_undo_room` for its failure.
+Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const ScanInfo& tagged,
                           const Attributes& tags);
 
 // `proposed`, with the attributes of `current` in place of all that are not `stated`. Those of an import are

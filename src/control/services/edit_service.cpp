@@ -111,7 +111,7 @@ class Editor {
     catalog::ScanRecord next = MT_TRY(corrected(record, changes));
     MT_TRY(check_description(next.info));
     ++next.layout_epoch;
-    const bool earlier_too = MT_TRY(tag_earlier(record.info.attributes, changes.tags));
+    const bool earlier_too = MT_TRY(tag_earlier(record.info, changes.tags));
     if (Json(next.info.volume) != Json(record.info.volume)) {
       MT_TRY(check_unprotected(commit_));
       succeed(context_, settings_, entry_, std::move(next), change_);
@@ -127,7 +127,7 @@ class Editor {
   }
 
   // The former names change in the same transaction, so that a refusal leaves them alone too.
-  Result<bool> tag_earlier(const Attributes& now, const Attributes& tags) {
+  Result<bool> tag_earlier(const ScanInfo& now, const Attributes& tags) {
     if (tags.empty()) return false;
     bool changed = MT_TRY(tag_replaced(commit_, {commit_.name, 0, commit_.version}, now, tags));
     for (const std::string& name : former_names(commit_)) {

@@ -327,7 +327,7 @@ Result<bool> try_commit(const Context& context, const wire::Principal& who, cons
   stamp_change(context, entry);
   entry.commit.admit();
   if (entry.commit.record && meta.value.settings.formats.written >= 2)
-    inherit_lineage(*entry.commit.record, record);
+    inherit_lineage(*entry.commit.record, record, context.pass_key);
   succeed(context, meta.value.settings, entry, std::move(record), change);
   MT_TRY(check_undo_room(entry.commit));
   std::ranges::set_difference(pending.value.nodes, used, std::inserter(entry.strays, entry.strays.end()));
