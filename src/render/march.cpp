@@ -58,42 +58,36 @@ HWY_INLINE I16 tone_at(const Blended& blended, std::size_t down) {
   return blend(near[0], near[1], weight_at(down));
 }
 
-// Opacity, red, green and blue.
-HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
-  tone = hn::Min(hn::Max(tone, all(0)), all(kLastKnotTone));
-  const I16 knot = hn::ShiftRight<5>(tone);
-  const I16 weight = hn::ShiftLeft<10>(tone) & all(kFull);
-  std::array<I16, 8> found;
+// Opacity, red, green and blue, for tones that are within the curve.
+HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, const std::int16_t* tones) {
+  std::array<I16, 4> found;
 #if HWY_TARGET <= HWY_AVX3
-  HWY_UNROLL(8)
-  for (std::size_t index = 0; index < found.size(); ++index) {
-    const std::int16_t* const knots = palette.by_channel[index].data();
-    found[index] = I16{_mm512_permutex2var_epi16(load(knots).raw, knot.raw, load(knots + kWordLanes).raw)};
-  }
+  const I16 knot = hn::ShiftRight<5>(load(tones));
+  const I16 weight = hn::ShiftLeft<10>(load(tones)) & all(kFull);
+  const auto at_knot = [&](const Palette::Knots& knots) HWY_ATTR {
+    return I16{_mm512_permutex2var_epi16(load(knots.data()).raw, knot.raw, load(&knots[kWordLanes]).raw)};
+  };
+  HWY_UNROLL(4)
+  for (std::size_t channel = 0; channel < found.size(); ++channel)
+    found[channel] = at_knot(palette.knots[channel]) + times(at_knot(palette.rises[channel]), weight);
 #else
-  // Each lane's entry is loaded whole, and each block's eight entries are transposed.
-  alignas(64) std::array<std::uint16_t, kWordLanes> offsets;
-  hn::Store(hn::BitCast(kU16, hn::ShiftLeft<4>(knot)), kU16, offsets.data());
-  asm volatile("" : : "r"(offsets.data()) : "memory");  // Loading them is quicker than extracting them.
-  HWY_UNROLL(8)
-  for (std::size_t lane = 0; lane < found.size(); ++lane) {
-    found[lane] = hn::BitCast(kI16, load_pieces<16>([&](std::size_t block) {
-                                return as_u8(&palette.by_knot) + offsets[(8 * block) + lane];
-                              }));
-  }
-  HWY_UNROLL(3)
-  for (int turn = 0; turn < 3; ++turn) {
-    const std::array<I16, 8> before = found;
-    HWY_UNROLL(4)
-    for (std::size_t index = 0; index < 4; ++index) {
-      found[2 * index] = hn::InterleaveLower(kI16, before[index], before[index + 4]);
-      found[(2 * index) + 1] = hn::InterleaveUpper(kI16, before[index], before[index + 4]);
-    }
+  // Each lane's entry is loaded into the lower half of a block, and each block's eight entries are
+  // transposed.
+  const auto entries = [&](std::size_t lane) HWY_ATTR {
+    return hn::BitCast(kI16, load_pieces<16>([&](std::size_t block) {
+                         return &palette.by_tone[static_cast<std::uint16_t>(tones[(8 * block) + lane])];
+                       }));
+  };
+  HWY_UNROLL(4)
+  for (std::size_t lane = 0; lane < found.size(); ++lane)
+    found[lane] = hn::InterleaveLower(kI16, entries(lane), entries(lane + 4));
+  HWY_UNROLL(2)
+  for (int turn = 0; turn < 2; ++turn) {
+    found = {hn::InterleaveLower(kI16, found[0], found[2]), hn::InterleaveUpper(kI16, found[0], found[2]),
+             hn::InterleaveLower(kI16, found[1], found[3]), hn::InterleaveUpper(kI16, found[1], found[3])};
   }
 #endif
-  const auto channel = [&](std::size_t c)
-                           HWY_ATTR { return found[2 * c] + times(found[(2 * c) + 1], weight); };
-  return {channel(0), channel(1), channel(2), channel(3)};
+  return found;
 }
 
 struct Light {
@@ -193,6 +187,7 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
   blend_rows(strip, blended);
   const auto counts = mask_of(strip.lanes);
   std::array<std::uint16_t, kMostRows + 1> listed;
+  alignas(64) std::array<std::array<std::int16_t, kWordLanes>, kMostRows + 1> tones;
   std::size_t count = 0;
   std::uint32_t needed = 0;
   for (std::size_t row = 0; row < strip.rows; ++row) {
@@ -202,6 +197,7 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
     const std::uint32_t shows =
         hn::AllFalse(kI16, hn::And(open, hn::And(tone > lamp.too_low, tone < lamp.too_high))) ? 0 : 1;
     listed[count] = row;
+    store(hn::Min(hn::Max(tone, all(0)), all(kLastKnotTone)), tones[count].data());
     count += shows;
     needed |= shows << (down >> kFractionBits);
   }
@@ -210,7 +206,7 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
   for (std::size_t index = 0; index < count; ++index) {
     const std::size_t row = listed[index];
     const std::size_t down = strip.down + (row * strip.row_step);
-    const std::array<I16, 4> look = look_up(palette, tone_at(blended, down));
+    const std::array<I16, 4> look = look_up(palette, tones[index].data());
     const Light& light = lights.rows[down >> kFractionBits];
     std::int16_t* const rays = strip.rays + (row * strip.row_words);
     const I16 opacity = load(rays);
@@ -312,13 +308,15 @@ namespace microtome::render {
 
 HWY_EXPORT(march_through);
 
-Palette::Palette(const RenderRequest& request) {
-  for (std::size_t channel = 0; channel < request.table.size(); ++channel) {
-    const auto& knots = request.table[channel];
-    for (std::size_t knot = 0; knot < knots.size(); ++knot) {
-      by_knot[knot][2 * channel] = by_channel[2 * channel][knot] = knots[knot];
-      by_knot[knot][(2 * channel) + 1] = by_channel[(2 * channel) + 1][knot] =
-          static_cast<std::int16_t>(knots[std::min(knot + 1, knots.size() - 1)] - knots[knot]);
+Palette::Palette(const RenderRequest& request) : knots(request.table) {
+  for (std::size_t channel = 0; channel < knots.size(); ++channel) {
+    for (std::size_t knot = 0; knot + 1 < RenderRequest::kKnots; ++knot)
+      rises[channel][knot] = static_cast<std::int16_t>(knots[channel][knot + 1] - knots[channel][knot]);
+  }
+  for (int tone = 0; request.mode == RenderMode::shaded && tone <= kLastKnotTone; ++tone) {
+    for (std::size_t channel = 0; channel < knots.size(); ++channel) {
+      const int rise = ((rises[channel][tone >> 5] * (tone & 31)) + 16) >> 5;
+      by_tone[tone][channel] = static_cast<std::int16_t>(knots[channel][tone >> 5] + rise);
     }
   }
 }

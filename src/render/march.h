@@ -9,12 +9,15 @@
 
 namespace microtome::render {
 
-// The request's table as the kernel reads it: each channel's knots, and their rises to the next.
+// The request's table as the kernel reads it: by knots with AVX-512, and otherwise by tones.
 struct alignas(64) Palette {
+  using Knots = std::array<std::int16_t, RenderRequest::kKnots>;
+
   explicit Palette(const RenderRequest& request);
 
-  std::array<std::array<std::int16_t, RenderRequest::kKnots>, 8> by_channel;
-  std::array<std::array<std::int16_t, 8>, RenderRequest::kKnots> by_knot;
+  std::array<Knots, 4> knots;
+  std::array<Knots, 4> rises{};                                          // To the next knot.
+  std::array<std::array<std::int16_t, 4>, kLastKnotTone + 2> by_tone{};  // A load also takes the next entry.
 };
 
 // Adds the region's samples to a layer of its shadow. The first of `tones` is the voxel at `corner`.
