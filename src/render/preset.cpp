@@ -20,14 +20,27 @@ struct Stop {
   Vec3 colour;
 };
 
+// A surface has one colour, and is opaque by the middle of its edge. Otherwise a pixel depends on where the
+// edge lies between two samples, which draws rings.
 std::vector<Stop> stops_of(std::string_view name) {
-  if (name == "bone") return {{150, 0.55, 0, kSoftBone}, {320, 0.7, 0.6, kBone}, {900, 1, 0.97, kBone}};
-  if (name == "skin") return {{-600, 0.12, 0, kSkin}, {-300, 0.25, 0.85, kSkin}, {200, 0.6, 0.97, kSkin}};
-  if (name == "maximum") return {{-200, 0, 0, {}}, {2200, 1, 1, {1, 1, 1}}};
+  if (name == "bone") return {{150, 0.55, 0, kBone}, {320, 0.7, 1, kBone}, {900, 1, 1, kBone}};
+  if (name == "skin") return {{-600, 0.12, 0, kSkin}, {-450, 0.25, 1, kSkin}, {200, 0.6, 1, kSkin}};
+  // A window leaves out the brightest voxels, and nearly every ray meets one of those.
+  if (name == "maximum") return {{-200, 0, 0, {}}, {2200, 2, 1, {1, 1, 1}}};
   if (name != "translucent") return {};
   return {{-600, 0.1, 0, kSkin},    {-350, 0.2, 0.03, kSkin}, {-120, 0.3, 0.004, kSkin},
           {40, 0.5, 0.008, kFlesh}, {180, 0.7, 0.02, kFlesh}, {400, 0.85, 0.06, kSoftBone},
           {1200, 1, 0.25, kBone}};
+}
+
+// A share beyond 1 stops at the greatest value that a voxel of 8 or 16 bits can have.
+double in_window(const Volume& volume, const DisplayWindow& window, double share) {
+  const auto at = [&](double part) { return window.centre + ((part - 0.5) * window.width); };
+  if (voxel_bytes(volume.type) > 2) return at(share);
+  const double least = volume.type == VoxelType::int16 ? INT16_MIN : 0;
+  const double most = least + (volume.type == VoxelType::uint8 ? UINT8_MAX : UINT16_MAX);
+  const double greatest = std::max(least * volume.slope, most * volume.slope) + volume.intercept;
+  return std::min(at(share), std::max(at(1), greatest));
 }
 
 }  // namespace
@@ -43,8 +56,7 @@ Result<Look> preset(std::string_view name, const Volume& volume, Look own) {
       return fail(Code::invalid,
                   "a preset needs Hounsfield units or a display window, and the scan has neither");
     for (const Stop& stop : stops) {
-      const double value =
-          is_ct ? stop.hounsfield : volume.window->centre + ((stop.share - 0.5) * volume.window->width);
+      const double value = is_ct ? stop.hounsfield : in_window(volume, *volume.window, stop.share);
       own.curve.push_back({value, stop.opacity, stop.colour});
     }
   }

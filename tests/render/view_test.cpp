@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <numbers>
+#include <random>
 
 #include "geometry/dice.h"
 #include "geometry/lattice.h"
@@ -86,6 +87,40 @@ TEST(View, ABallIsRoundInPlaceAndLitFromTheEyeForAnySpacing) {
   }
 }
 
+// How much light passes an edge depends on where that lies between two samples. So whatever shows from behind
+// it draws the ball's contour lines.
+TEST(View, TheSurfacePresetsShowNothingFromBehindAnEdge) {
+  constexpr double kRadius = 24;
+  const ScanInfo scan = scan_of({60, 60, 60});
+  Dice dice(5);
+  for (const auto& [name, outside, inside] : {std::tuple("skin", -1000, 40), std::tuple("bone", 40, 700)}) {
+    const auto ball = [&](double grain) {
+      return stage_of(scan, [&](const Vec3& at) {
+        const double depth = kRadius - length(at);
+        return std::lerp(outside, inside, std::erfc(-depth / 0.7) / 2) +
+               (depth > 2.25 ? dice.between(-grain, grain) : 0);
+      });
+    };
+    Stage even = ball(0);
+    Stage grainy = ball(150);
+    for (const Vec3& from : {Vec3{0, -1, 0}, Vec3{1, 0, 0}, direction(dice)}) {
+      const View view{.look = preset(name, scan.volume).value(),
+                      .from = from,
+                      .width = kSide,
+                      .height = kSide,
+                      .pixel = 0.3};
+      const Image one(even, scan, view);
+      const Image other(grainy, scan, view);
+      int apart = 0;
+      for (std::uint32_t index = 0; index < kSide * kSide; ++index) {
+        ASSERT_EQ(one.at(index, 0, 3), 255);
+        apart = std::max(apart, std::abs(one.at(index, 0, 0) - other.at(index, 0, 0)));
+      }
+      EXPECT_LE(apart, 1) << name;
+    }
+  }
+}
+
 TEST(View, HazeIsAsOpaqueAsItIsThickWhateverTheStepAndLevel) {
   const Look haze{.curve = {{.value = -100, .opacity = 0}, {.value = 100, .opacity = 0.04}}, .lit = false};
   Dice dice(2);
@@ -154,6 +189,24 @@ TEST(View, HiddenAndEmptyPartsAreNotAskedForOrCast) {
   EXPECT_EQ(far.extents_cast, 1U);
 }
 
+// The window is that of an ingest, which leaves out one voxel in 200 at each end.
+TEST(View, AFibreStandsOutFromNoiseInThePresetMaximum) {
+  ScanInfo scan = scan_of({kSide, kSide, kSide}, {}, 3);
+  scan.volume.unit.reset();
+  scan.volume.window = {.centre = 26, .width = 26};
+  std::normal_distribution<double> noise(26, 5);
+  std::mt19937 random(6);
+  Stage stage =
+      stage_of(scan, [&](const Vec3& at) { return at[0] == 0.5 && at[1] == 0.5 ? 250 : noise(random); });
+  const Image image(stage, scan,
+                    {.look = preset("maximum", scan.volume).value(), .width = 20, .height = 20, .pixel = 4});
+  std::vector<int> row(20);
+  for (std::size_t x = 0; x < row.size(); ++x) row[x] = image.at(x, 10, 0);
+  std::ranges::sort(row);
+  EXPECT_EQ(row.back(), 255);
+  EXPECT_LT(row[row.size() - 3], 200);
+}
+
 TEST(View, PresetsFollowHounsfieldUnitsOrElseTheWindow) {
   Volume volume = scan_of({9, 9, 9}).volume;
   EXPECT_EQ(preset("bone", volume)->curve.front().value, 150);
@@ -162,8 +215,13 @@ TEST(View, PresetsFollowHounsfieldUnitsOrElseTheWindow) {
   volume.window = {.centre = 0.5, .width = 1};
   for (const char* name : {"bone", "skin", "translucent", "maximum"}) {
     const Look look = preset(name, volume).value();
-    EXPECT_TRUE(look.curve.front().value >= 0 && look.curve.back().value <= 1) << name;
+    EXPECT_TRUE(look.curve.front().value >= 0 && look.curve.back().value <= (look.maximum ? 2 : 1)) << name;
     EXPECT_TRUE(Scene::make({volume.dims}, resolve({.volume = volume}, {.look = look}).value())) << name;
+  }
+  volume.type = VoxelType::uint8;
+  for (const auto& [top, white] : {std::pair(40.0, 80), std::pair(200.0, 255), std::pair(300.0, 300)}) {
+    volume.window = {.centre = top / 2, .width = top};
+    EXPECT_EQ(preset("maximum", volume)->curve.back().value, white);
   }
   EXPECT_TRUE(preset("fat", volume).error().message.contains("use bone, skin"));
 }
