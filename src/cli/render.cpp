@@ -43,6 +43,8 @@ Result<> print_pick(Client& client, const Arguments& arguments, const RenderOpti
 
 Result<> run(const Arguments& arguments, const Globals& globals) {
   MT_TRY(check_scan_name(arguments.name));
+  if (!arguments.pick && arguments.output.empty())
+    return fail(Code::invalid, "give a file with -o, or a pixel with --pick");
   if (!arguments.pick) (void)MT_TRY(formats::rendering_format(arguments.output));
   RenderOptions options = options_of(arguments);
   options.asked_at = globals.started_at;

@@ -108,6 +108,10 @@ def test_a_bad_view_is_refused_with_the_reason(client, view, words):
         client.open("ball").render(**view)
 
 
+def test_the_command_asks_for_a_file_or_a_pixel(cluster):
+    assert "a file with -o" in cluster("render", "ball", status=2).stderr
+
+
 def test_the_route_describes_its_picture(gateway):
     answer = ask(gateway, viewport=(33, 20), coarse="true", accept="image/png")
     assert Image.open(io.BytesIO(answer.body)).size == (17, 10)
