@@ -13,7 +13,7 @@ KEPT_S = 6
 LOST_AFTER_S = 4
 LISTED_WITHIN_S = 12  # A listing tries other nodes for 10 s, and its last try has the usual 2 s.
 SETTLE_S = 1  # For clients to notice that a fault has ended.
-READS = ("slice", "box", "export", "open", "ls", "backed up", "stats")
+READS = ("slice", "box", "export", "open", "ls", "backed up", "stats", "view")
 # Each makes a version with a known content.
 WRITES = ("ingest", "undelete", "correct", "rename", "import", "restore")
 
@@ -203,6 +203,7 @@ def every_request_ends_with_a_documented_answer(record):
     special |= {"rm protected": {"conflict"}, "backup": {"killed"}, "restore": {"killed", "skipped"}}
     special |= {"import": {"killed", "skipped", "sent"}, "needless restore": {"killed"}}
     special |= {"stats": {"conflict", "invalid"}}  # measures.py asks for the reason of each.
+    special |= {"view": {"invalid"}}  # So does views.py.
     for op in record.ops:
         allowed = {"ok", "unavailable", "not_found"} | special.get(op["op"], set())
         allowed -= {"not_found"} if op["op"] == "connect" else set()

@@ -143,12 +143,22 @@ def crc_of_cut(content, arguments):
 
 
 def expected_crc(write, asked):
-    """`asked` has a `plane`, a `box` of (start, stop) on z, y and x at a `level`, or neither for all."""
+    """`asked` has a `plane`, a `box` of (start, stop) on z, y and x at a `level`, or neither for all.
+    A box's `maximum` is the value that is white in its 3-D view along z."""
     content = write["content"]
     if "plane" in asked:
         return crc_of_cut(content, json.dumps([asked["plane"], write.get("spacing", (1, 1, 1))]))
     box = tuple(slice(*span) for span in asked.get("box", ()))
-    return crc(voxels(*content, asked.get("level", 0))[box])
+    values = voxels(*content, asked.get("level", 0))[box]
+    return crc(maximum(values, asked["maximum"]) if "maximum" in asked else values)
+
+
+@np.errstate(all="ignore")
+def maximum(values, white):
+    """As docs/render-definition.md has it."""
+    tones = np.nan_to_num(values[..., :1].astype(np.float32) * np.float32(2040 / white), nan=-7168)
+    brightest = np.rint(np.clip(tones, -7168, 9215)).max(axis=0).astype(int)
+    return np.clip((brightest + 4) >> 3, 0, 255).astype("u1").repeat(4, axis=-1)
 
 
 def crc(data):

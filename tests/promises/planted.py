@@ -1,8 +1,11 @@
 """Shows that the checks can fail: each is given the run's own record, with one false entry added."""
 
 import checks
+import marking
 import measures
+import turns
 import versions
+import views
 
 
 def forgeries(record):
@@ -47,6 +50,21 @@ def forgeries(record):
     for op in [op for op in reads if op["op"] == "stats" and (op["name"], op["version"]) in known][:1]:
         figures = op["figures"] | {"voxels": op["figures"]["voxels"] + 1}
         yield measures.statistics_match_their_versions, like(op, figures=figures)
+    for op in [op for op in reads if "maximum" in op][-1:]:
+        yield checks.answers_match_one_committed_version, like(op, crc=op["crc"] ^ 1)
+        yield views.views_are_refused_only_for_colours, like(op, status="invalid")
+    for op in [op for op in reads if "calm_crcs" in op][-1:]:
+        yield views.shaded_views_match_a_calm_clusters, like(op, shaded_crc=op["shaded_crc"] ^ 1)
+    for op in [op for op in reads if "coarsening" in op][-1:]:
+        yield turns.only_those_who_accept_it_get_a_coarse_picture, like(op, when_busy="tell")
+        unlabelled = like({key: op[key] for key in op.keys() - {"coarsening"}})
+        yield from ((checks.answers_match_one_committed_version, unlabelled | {"plane": p}) for p in turns.PLANES)
+    for op in list(marking.lists_of(record))[-1:]:
+        mark, state = next(iter(op["marks"].items()))
+        for lost in {}, {mark: state | {"revision": state["revision"] - 1}}:
+            others = {key: op["marks"][key] for key in op["marks"].keys() - {mark}}
+            yield marking.confirmed_marks_are_never_lost, like(op, marks=others | lost)
+        yield marking.listed_marks_were_asked_for, like(op, marks={mark: state | {"text": "forged"}})
 
 
 def each_check_catches_a_planted_fault(record):

@@ -30,6 +30,7 @@ import checks  # noqa: E402
 import crowd  # noqa: E402
 import exact  # noqa: E402
 import lone  # noqa: E402
+import marking  # noqa: E402
 import measures  # noqa: E402
 import network  # noqa: E402
 import planted  # noqa: E402
@@ -37,15 +38,21 @@ import protocol  # noqa: E402
 import spawning  # noqa: E402
 import stalled  # noqa: E402
 import tokens  # noqa: E402
+import turns  # noqa: E402
 import versions  # noqa: E402
+import views  # noqa: E402
 from archives import Archives  # noqa: E402
 from conftest import wait_until  # noqa: E402
 from cubes import CubeWorkload  # noqa: E402
 from faults import Faults  # noqa: E402
 from holders import Holders  # noqa: E402
+from lesson import Lesson  # noqa: E402
+from loans import Loans  # noqa: E402
 from outages import Outages  # noqa: E402
 from overlaps import Overlaps  # noqa: E402
+from power import PowerCuts  # noqa: E402
 from remote import Remote  # noqa: E402
+from slow import SlowCluster  # noqa: E402
 from surge import Surge  # noqa: E402
 from workload import Workload  # noqa: E402
 
@@ -150,7 +157,7 @@ def judge(check, *args):
     breaches = list(check(*args))
     print("FAIL" if breaches else "ok  ", check.__name__, len(breaches) or "", flush=True)
     for breach in breaches[:5]:
-        print("    ", {**breach, "plane": "..."} if isinstance(breach, dict) else breach)
+        print("    ", {**breach, "plane": "...", "marks": "..."} if isinstance(breach, dict) else breach)
     return not breaches
 
 
@@ -181,14 +188,21 @@ def check_all(cluster, options):
     kind = functools.partial(CubeWorkload, earlier=options.earlier) if options.cubes else Workload
     workload = kind(cluster, options.seed)
     kind = Overlaps if options.overlaps else versions.Splits if options.splits else Faults
-    kind = Outages if options.outages else kind
+    kind = Outages if options.outages else PowerCuts if options.power_cuts else kind
     faults = kind(cluster, workload, staller, random.Random(options.seed))
     faults.least = options.faults
     holders = Holders(workload)
     archives = Archives(workload) if options.archives else None
     if options.hot:
         workload.more_clients["crowd"] = functools.partial(crowd.hot_scan, faults)
-    surge = Surge(workload) if options.surge else None
+    for wanted, clients in (options.surge, Surge), (options.lesson, Lesson), (options.turns, turns.Turns):
+        if wanted:
+            clients(workload)
+    loans = Loans(workload) if options.surge or options.lesson else None
+    marks = marking.Marking(workload) if options.marks else None
+    renderers = views.Views(workload) if options.views else None
+    if options.slow:
+        workload.more_clients["host"] = cluster.host
     if options.stats:
         workload.more_clients["measurer"] = functools.partial(measures.measurer, workload)
     if options.remote:
@@ -207,6 +221,10 @@ def check_all(cluster, options):
         passed.append(judge(archives.each_series_is_stored_once))
     if healed:
         passed.append(judge(scans_survive_a_restart_with_a_node_lost_for_good, faults))
+        if marks:
+            passed.append(judge(marks.marks_are_listed_at_the_end))
+        if renderers:
+            renderers.cast_again(checks.Record(workload.ops, faults.log))
         passed.append(judge(space_is_reclaimed, faults))
     cluster.down()
     if archives:
@@ -215,12 +233,16 @@ def check_all(cluster, options):
     cluster.dir.with_name("history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
     record = checks.Record(workload.ops, faults.log)
     passed += [judge(check, record) for check in checks.ALL + versions.ALL]
-    if options.stats:
-        passed += [judge(check, record) for check in measures.ALL]
+    features = {measures: options.stats, marking: marks, views: renderers, turns: options.turns}
+    passed += [judge(check, record) for each, used in features.items() if used for check in each.ALL]
+    if options.turns:
+        passed.append(judge(turns.turns_were_taken, record))
+    if options.slow:
+        passed.append(judge(cluster.some_machines_were_slow))
     if options.cubes:
         passed.append(judge(workload.slices_came_in_pieces))
-    if surge:
-        passed.append(judge(surge.the_surge_made_a_crowd))
+    if loans:
+        passed.append(judge(loans.the_crowd_was_lent_extents))
     if options.plant:
         passed.append(judge(planted.each_check_catches_a_planted_fault, record))
     passed.append(judge(audit.the_log_names_who_did_what, cluster, record))
@@ -258,6 +280,12 @@ def main():
     parser.add_argument("--archives", action="store_true", help="add backups, restores and DICOM imports")
     parser.add_argument("--hot", action="store_true", help="add 300 viewers of one scan")
     parser.add_argument("--surge", action="store_true", help="overload one plane of a changing scan")
+    parser.add_argument("--lesson", action="store_true", help="add a class, which is a declared crowd")
+    parser.add_argument("--turns", action="store_true", help="add viewers who take turns past capacity")
+    parser.add_argument("--views", action="store_true", help="add 3-D views of changing scans")
+    parser.add_argument("--marks", action="store_true", help="add marks on a changing scan")
+    parser.add_argument("--slow", action="store_true", help="slow a shifting fifth of the nodes throughout")
+    parser.add_argument("--power-cuts", action="store_true", help="cut power, losing what was not synced")
     parser.add_argument("--stats", action="store_true", help="add statistics of changing scans")
     parser.add_argument("--plant", action="store_true", help="show that each check catches a false entry")
     parser.add_argument("--lone-node", action="store_true", help="first leave a node alone for over 30 s")
@@ -271,7 +299,7 @@ def main():
     network.enter_own()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{options.seed}-"))
-    cluster = audit.LoggedCluster(folder / "cluster")
+    cluster = (SlowCluster if options.slow else audit.LoggedCluster)(folder / "cluster")
     try:
         passed = check_all(cluster, options)
     finally:

@@ -30,10 +30,10 @@ def read_frame(stream):
     return header >> 24, stream.read(header & 0xFFFFFF)
 
 
-def connect(cluster, node, token=None, flags=b""):
+def connect(cluster, node, token=None, flags=b"", timeout=10):
     config = json.loads((cluster.dir / "client.json").read_text())
     host, port = config["seeds"][node].split(":")
-    link = socket.create_connection((host, int(port)), timeout=10)
+    link = socket.create_connection((host, int(port)), timeout)
     if config["ca_pem"]:
         context = ssl.create_default_context(cadata=config["ca_pem"])
         context.check_hostname = False

@@ -1,0 +1,86 @@
+"""Power cuts that lose what was not synced. Each node gets a file system of its own, which is shut down without
+writing its cache or its journal. That needs loop devices and `mkfs.ext4`."""
+
+import ctypes
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+
+from faults import Faults
+
+CLONE_NEWNS = 0x20000
+SHUT_DOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
+
+
+def run(*words):
+    subprocess.run(list(map(str, words)), check=True)
+
+
+class PowerCuts(Faults):
+    def __init__(self, cluster, *others):
+        assert ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0, "a mount namespace needs root"
+        run("mount", "--make-rprivate", "/")
+        super().__init__(cluster, *others)
+        cluster.kill_all()
+        for node in self.everyone:
+            folder = cluster.node_dir(node)
+            run("mkfs.ext4", "-q", "-d", folder, self.image(node), "3G")
+            shutil.rmtree(folder)
+            folder.mkdir()
+            self.mount(node)
+        cluster.up()
+
+    def image(self, node):
+        return self.cluster.dir.with_name(f"node-{node}.ext4")
+
+    def mount(self, node):
+        run("mount", "-o", "loop", self.image(node), self.cluster.node_dir(node))
+
+    def kinds(self):
+        return [self.cut_one, self.cut_two, self.cut_all, self.cut_all_after_ack]
+
+    def run(self, seconds):
+        """The nodes end in plain folders again, which later steps can delete."""
+        super().run(seconds)
+        with self.fault("power cut", self.everyone):
+            self.cut(self.everyone)
+            for node in self.everyone:
+                folder, copy = self.cluster.node_dir(node), self.cluster.snapshot(node)
+                run("umount", folder)
+                copy.rename(folder)
+                self.image(node).unlink()
+
+    def cut(self, nodes):
+        self.cluster.pause(*nodes)
+        self.cluster.collect(nodes)  # Only the audit lines of changes are promised to outlast it.
+        for node in nodes:
+            folder = os.open(self.cluster.node_dir(node), os.O_RDONLY)
+            fcntl.ioctl(folder, SHUT_DOWN, WITHOUT_FLUSHING)
+            os.close(folder)
+        self.cluster.kill(*nodes)
+        for node in nodes:
+            run("umount", self.cluster.node_dir(node))
+            self.mount(node)
+
+    def cut_some(self, count):
+        with self.fault("power cut", self.pick(count)) as nodes:
+            self.cut(nodes)
+            self.last(self.rng.choice([0, 3]))
+
+    def cut_one(self):
+        self.cut_some(1)
+
+    def cut_two(self):
+        self.cut_some(2)
+
+    def cut_all(self):
+        self.cut_some(len(self.everyone))
+
+    def cut_all_after_ack(self):
+        name = f"kept-{len(self.log)}"
+        self.workload.ingest(name, self.rng)
+        with self.fault("power cut after an ingest", self.everyone):
+            self.cut(self.everyone)
+        self.workload.export(name)
