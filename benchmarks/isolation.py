@@ -3,12 +3,13 @@
 
     PYTHONPATH=build/python unshare --net benchmarks/isolation.py build/bin/microtome DIR
 
-One trace is replayed by turns: alone, and beside two more clients of each kind. It needs root, ip, tc and nft, a
-network namespace of its own, and an otherwise idle machine.
+One trace is replayed by turns: alone, and beside two more clients of each kind. With --gateway, all of them share one
+gateway. It needs root, ip, tc and nft, a network namespace of its own, and an otherwise idle machine.
 """
 
 import argparse
 import contextlib
+import functools
 import itertools
 import json
 import multiprocessing
@@ -18,7 +19,7 @@ import signal
 import statistics
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -34,13 +35,14 @@ SMALL_PACKETS = f"""table ip packets {{
 }}"""
 CLIENTS = 2
 KINDS = "alone", "stalled", "slow link"
+Connect = Callable[[], microtome.Client]
 
 
-def view(cluster: Path, requests: list[dict[str, Any]], slow: bool) -> None:
+def view(connect: Connect, requests: list[dict[str, Any]], slow: bool) -> None:
     """Repeats one viewer's requests as fast as they are served, four at a time."""
     if slow:
         os.setgid(VIEWER_GROUP)
-    client = microtome.connect(cluster)
+    client = connect()
 
     def scrub(share: list[dict[str, Any]]) -> None:
         for each in itertools.cycle(share):
@@ -61,10 +63,10 @@ def stall(pids: list[int], ended: threading.Event) -> None:
 
 
 @contextlib.contextmanager
-def beside(kind: str, cluster: Path, trace: list[dict[str, Any]]) -> Iterator[None]:
+def beside(kind: str, connect: Connect, trace: list[dict[str, Any]]) -> Iterator[None]:
     clients = [
         multiprocessing.Process(
-            target=view, args=(cluster, [each for each in trace if each["viewer"] == k], kind == "slow link")
+            target=view, args=(connect, [each for each in trace if each["viewer"] == k], kind == "slow link")
         )
         for k in range(0 if kind == "alone" else CLIENTS)
     ]
@@ -92,12 +94,18 @@ def measure(args: argparse.Namespace) -> None:
     bench = f"{args.program} --cluster {cluster} bench"
     run(f"{bench} load {scenario} --out {args.dir}/loaded")
     trace = [json.loads(line) for line in (scenario / "trace.jsonl").read_text().splitlines()]
+    connect, route = functools.partial(microtome.connect, cluster), ""
+    if args.gateway:
+        url, token = json.loads(run(f"{args.program} --cluster {cluster} status --json"))["gateway"].split(
+            "#token="
+        )
+        connect, route = functools.partial(microtome.connect, url, token=token), f"--gateway {url}"
     waits: dict[str, list[float]] = {kind: [] for kind in KINDS}
     for turn, kind in enumerate(KINDS * args.rounds):
         parts = args.dir / f"parts-{turn}"
         shutil.copytree(args.dir / "loaded", parts)
-        with beside(kind, cluster, trace):
-            run(f"{bench} replay {scenario} --out {parts}")
+        with beside(kind, connect, trace):
+            run(f"{bench} replay {scenario} --out {parts} {route}")
         run(f"{bench} merge {scenario} {parts} --out {parts}/result")
         waits[kind].append(json.loads((parts / "result/summary.json").read_text())["latency"]["p99_ms"])
     for kind, each in waits.items():
@@ -113,6 +121,7 @@ def main() -> None:
     parser.add_argument("dir", type=Path)
     parser.add_argument("--scenario", default="tenth --seed 30529 --viewers 20 --seconds 15")
     parser.add_argument("--mbit", type=float, default=10)
+    parser.add_argument("--gateway", action="store_true")
     parser.add_argument("--rounds", type=int, default=5)
     args = parser.parse_args()
     use_own_router()
@@ -124,7 +133,7 @@ def main() -> None:
         sizes = json.loads((args.dir / "scenario/scenario.json").read_text())
         run(
             f"{args.program} up --dir {args.dir}/cluster --nodes {sizes['nodes']} --disks {sizes['disks_per_node']}"
-            f" --cache-mb {sizes['cache_mb_per_node']} --tls --no-gateway"
+            f" --cache-mb {sizes['cache_mb_per_node']} --tls {'' if args.gateway else '--no-gateway'}"
         )
         measure(args)
     finally:

@@ -24,7 +24,9 @@ class Marking:
             workload.more_clients[f"marks by {way}"] = functools.partial(self.lister, connect=connect)
 
     def connect_to_gateway(self):
-        token = self.workload.cluster.json("token", "create", f"marker-{next(self.workload.serial)}", "--role", "mark")
+        token = self.workload.cluster.json(
+            "token", "create", f"marker-{next(self.workload.serial)}", "--role", "mark"
+        )
         return microtome.connect(self.workload.gateway.url, token=token["token"])
 
     def writer(self, _, rng):
@@ -42,7 +44,11 @@ class Marking:
             state["points"] = [[rng.randrange(60) for _ in range(3)]]
             if mine and rng.random() < 0.6:
                 mark, before = mine.pop(rng.randrange(len(mine)))
-                change = {"do": rng.choice(["edit", "edit", "remove"]), "id": mark, "revision": before["revision"]}
+                change = {
+                    "do": rng.choice(["edit", "edit", "remove"]),
+                    "id": mark,
+                    "revision": before["revision"],
+                }
                 state = state if change["do"] == "edit" else before | {"removed": True}
                 state["revision"] = before["revision"] + 1
             change |= {} if state["removed"] else {key: state[key] for key in ("text", "points")}
@@ -85,7 +91,9 @@ def confirmed_marks_are_never_lost(record):
                 owed[mark] = max(owed.get(mark, 0), state["revision"])
         if any(op["marks"].get(mark, {"revision": 0})["revision"] < owed[mark] for mark in owed):
             yield op
-    stored = min((op["end"] for op in record.groups[NAME, "ingest"] if op["status"] == "ok"), default=math.inf)
+    stored = min(
+        (op["end"] for op in record.groups[NAME, "ingest"] if op["status"] == "ok"), default=math.inf
+    )
     asked = record.groups[NAME, "marks"] + record.groups[NAME, "mark"]
     yield from (op for op in asked if op["status"] == "not_found" and op["start"] > stored)
 
@@ -93,7 +101,11 @@ def confirmed_marks_are_never_lost(record):
 def listed_marks_were_asked_for(record):
     """By a change that was not refused."""
     changes = (op for op in record.ops if op["op"] == "mark")
-    made = {(op["mark"], op["state"]["revision"]): op for op in changes if op.get("status") == "ok" or is_in_doubt(op)}
+    made = {
+        (op["mark"], op["state"]["revision"]): op
+        for op in changes
+        if op.get("status") == "ok" or is_in_doubt(op)
+    }
     for op in lists_of(record):
         for mark, state in op["marks"].items():
             change = made.get((mark, state["revision"]))

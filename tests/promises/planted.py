@@ -58,7 +58,9 @@ def forgeries(record):
     for op in [op for op in reads if "coarsening" in op][-1:]:
         yield turns.only_those_who_accept_it_get_a_coarse_picture, like(op, when_busy="tell")
         unlabelled = like({key: op[key] for key in op.keys() - {"coarsening"}})
-        yield from ((checks.answers_match_one_committed_version, unlabelled | {"plane": p}) for p in turns.PLANES)
+        yield from (
+            (checks.answers_match_one_committed_version, unlabelled | {"plane": p}) for p in turns.PLANES
+        )
     for op in list(marking.lists_of(record))[-1:]:
         mark, state = next(iter(op["marks"].items()))
         for lost in {}, {mark: state | {"revision": state["revision"] - 1}}:

@@ -27,7 +27,13 @@ def options_of(asked):
     if "maximum" in asked:  # Along z, with a pixel for each voxel.
         view |= {"preset": "maximum", "eye": (0, 0, -1), "up": (0, -1, 0), "pixel": 1, "size": size[:2]}
         return view | {"curve": [(0, 0, 0, 0, 0), (asked["maximum"], 1, 1, 1, 1)]}
-    view |= {"preset": "translucent", "eye": asked["eye"], "pixel": max(size) / 40, "size": (48, 40), "step": 1}
+    view |= {
+        "preset": "translucent",
+        "eye": asked["eye"],
+        "pixel": max(size) / 40,
+        "size": (48, 40),
+        "step": 1,
+    }
     return view | {"curve": [(0, 0, 1, 0, 0), (255, 0.02, 0, 1, 0), (30000, 0.03, 0, 0, 1)], "depth": 1}
 
 
@@ -41,7 +47,10 @@ class Views:
         render = way()
         while True:
             yield 0.2
-            name, asked = rng.choice(NAMES), {"box": new_box(rng, min(*self.workload.USUAL_DIMS, *self.workload.SIDES))}
+            name, asked = (
+                rng.choice(NAMES),
+                {"box": new_box(rng, min(*self.workload.USUAL_DIMS, *self.workload.SIDES))},
+            )
             if rng.random() < 0.7:
                 asked["maximum"] = rng.choice([255, 8160, 65280])
             else:
