@@ -4,9 +4,8 @@ for a holder to find one, so on over eight nodes any loan comes from that declar
 import functools
 import json
 
-from workload import RefusedError, for_web
-
 import model
+from workload import RefusedError, for_web
 
 NAME = "lesson"
 GUESTS, VIEWS = 16, 8

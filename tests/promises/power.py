@@ -8,6 +8,7 @@ import shutil
 import struct
 import subprocess
 
+from conftest import wait_until
 from faults import Faults
 
 CLONE_NEWNS = 0x20000
@@ -26,6 +27,7 @@ class PowerCuts(Faults):
         cluster.kill_all()
         for node in self.everyone:
             folder = cluster.node_dir(node)
+            self.image(node).touch()
             run("mkfs.ext4", "-q", "-d", folder, self.image(node), "3G")
             shutil.rmtree(folder)
             folder.mkdir()
@@ -38,6 +40,11 @@ class PowerCuts(Faults):
     def mount(self, node):
         run("mount", "-o", "loop", self.image(node), self.cluster.node_dir(node))
 
+    def unmount(self, node):
+        """A killed process drops its lock before its other files."""
+        command = ["umount", self.cluster.node_dir(node)]
+        wait_until(lambda: subprocess.call(command, stderr=subprocess.DEVNULL) == 0, what="unmounting")
+
     def kinds(self):
         return [self.cut_one, self.cut_two, self.cut_all, self.cut_all_after_ack]
 
@@ -48,7 +55,7 @@ class PowerCuts(Faults):
             self.cut(self.everyone)
             for node in self.everyone:
                 folder, copy = self.cluster.node_dir(node), self.cluster.snapshot(node)
-                run("umount", folder)
+                self.unmount(node)
                 copy.rename(folder)
                 self.image(node).unlink()
 
@@ -61,7 +68,7 @@ class PowerCuts(Faults):
             os.close(folder)
         self.cluster.kill(*nodes)
         for node in nodes:
-            run("umount", self.cluster.node_dir(node))
+            self.unmount(node)
             self.mount(node)
 
     def cut_some(self, count):
