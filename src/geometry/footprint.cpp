@@ -101,27 +101,41 @@ HWY_INLINE std::uint16_t* append_high_lines(std::uint64_t bricks, std::uint64_t 
 }
 
 HWY_INLINE BrickSet within(const std::int16_t* depths, BrickDepths::Reach reach) {
-  std::array<std::uint8_t, sizeof(BrickSet) + 8> bytes;
-  HWY_UNROLL(8)
+  BrickSet set{};
+  HWY_UNROLL(64)
   for (std::size_t at = 0; at < kBricks; at += kWordLanes) {
     const auto depth = hn::Load(kI16, depths + at);
+    std::array<std::uint8_t, 8> bytes{};
     hn::StoreMaskBits(kI16, hn::And(depth > hn::Set(kI16, reach.low), depth < hn::Set(kI16, reach.high)),
-                      &bytes[at / 8]);
+                      bytes.data());
+    set[at / 64] |= std::bit_cast<std::uint64_t>(bytes) << (at % 64);
   }
-  BrickSet set;
-  std::memcpy(&set, &bytes, sizeof set);
   return set;
 }
 
-// Fetching neighbouring lines in turn sets the CPU's own prefetchers fetching more that no one wants.
 HWY_INLINE std::size_t scatter(std::span<std::uint16_t> lines, std::uint16_t* out) {
-  alignas(16) static constexpr Block kApart{0, 1, 8, 9, 4, 5, 12, 13, 2, 3, 10, 11, 6, 7, 14, 15};
   hn::StoreU(hn::Set(kU16, kBricks), kU16, lines.data() + lines.size());
   for (std::size_t at = 0; at < lines.size(); at += kWordLanes) {
-    const U16 apart = hn::BitCast(kU16, shuffle(hn::LoadU(kU8, as_u8(&lines[at])), kApart));
+    const U16 apart = hn::BitCast(kU16, shuffle(hn::LoadU(kU8, as_u8(&lines[at])), kFetchOrder));
     hn::StoreU(apart * hn::Set(kU16, kLineBytes / kFetchUnit), kU16, out + at);
   }
   return (lines.size() + 7) / 8 * 8;
+}
+
+// Appends the lines of notes and of high bytes that the bricks have.
+HWY_INLINE std::uint16_t* append_other_lines(VoxelType type, const BrickSet& set, const std::byte* extent,
+                                             std::uint16_t* out) {
+  std::size_t high_line = channel_count(type) * kChannelLines;
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    out = append_note_lines(set, (channel * kChannelLines) + kBricks, out);
+    HWY_UNROLL(8)
+    for (std::size_t word = 0; word < set.size(); ++word) {
+      const std::uint64_t wide = Bricks(extent, channel).wide()[word];
+      out = append_high_lines(set[word], wide, high_line, out);
+      high_line += std::popcount(wide);
+    }
+  }
+  return out;
 }
 
 void list_lines(VoxelType type, const BrickSet& set, const std::byte* extent, Footprint::Lists& lists) {
@@ -133,17 +147,25 @@ void list_lines(VoxelType type, const BrickSet& set, const std::byte* extent, Fo
       out = append_bits(set[word], (channel * kChannelLines) + (64 * word), out);
   }
   lists.bricks = (out - start) / channel_count(type);
-  std::size_t high_line = channel_count(type) * kChannelLines;
-  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
-    out = append_note_lines(set, (channel * kChannelLines) + kBricks, out);
+  lists.lines = scatter({start, append_other_lines(type, set, extent, out)}, lists.scattered.data());
+}
+
+void list_by_width(VoxelType type, const std::int16_t* depths, BrickDepths::Reach reach,
+                   const std::byte* extent, SortedFootprint::Lists& lists) {
+  const BrickSet set = within(depths, reach);
+  std::uint16_t* const start = lists.lines.data();
+  std::uint16_t* out = start;
+  for (std::size_t list = 0; list < 2 * channel_count(type); ++list) {
+    const BrickSet& wide = Bricks(extent, list / 2).wide();
+    const std::uint64_t flip = list % 2 == 0 ? UINT64_MAX : 0;
     HWY_UNROLL(8)
-    for (std::size_t word = 0; word < set.size(); ++word) {
-      const std::uint64_t wide = Bricks(extent, channel).wide()[word];
-      out = append_high_lines(set[word], wide, high_line, out);
-      high_line += std::popcount(wide);
-    }
+    for (std::size_t word = 0; word < set.size(); ++word)
+      out = append_bits(set[word] & (wide[word] ^ flip), (list / 2 * kChannelLines) + (64 * word), out);
+    lists.starts[list + 1] = out - start;
   }
-  lists.lines = scatter({start, out}, lists.scattered.data());
+  out = append_other_lines(type, set, extent, out);
+  hn::StoreU(hn::Set(kU16, kBricks), kU16, out);
+  lists.count = (out - start + 7) / 8 * 8;
 }
 
 void list_within(VoxelType type, const std::int16_t* depths, BrickDepths::Reach reach,
@@ -161,6 +183,7 @@ namespace {
 HWY_EXPORT(gauge_bricks);
 HWY_EXPORT(list_lines);
 HWY_EXPORT(list_within);
+HWY_EXPORT(list_by_width);
 
 constexpr double kDepthsAVoxel = 512;
 constexpr double kRounding = 14;  // Each of three slopes is out by at most a half, and is multiplied by 7.
@@ -230,6 +253,11 @@ void Footprint::find(const Plane& plane, const Dims& cell, std::int32_t k,
     }
   }
   HWY_DYNAMIC_DISPATCH(list_lines)(plane.type, marks, extent, lists_);
+}
+
+void SortedFootprint::find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach,
+                           const std::byte* extent) {
+  HWY_DYNAMIC_DISPATCH(list_by_width)(type, depths.data(), reach, extent, lists_);
 }
 
 }  // namespace microtome::geometry

@@ -50,6 +50,11 @@ inline bool is_sparse(const Plane& plane) {
 // Lines to fetch are listed by their offsets in this unit, which the CPU scales by for nothing.
 inline constexpr std::size_t kFetchUnit = 8;
 
+// The order in which to fetch each eight lines of a list, as a shuffle of its bytes. Fetching neighbours in
+// turn sets the CPU's own prefetchers fetching more that no one wants.
+alignas(16) inline constexpr std::array<std::uint8_t, 16> kFetchOrder{0, 1, 8,  9,  4, 5, 12, 13,
+                                                                      2, 3, 10, 11, 6, 7, 14, 15};
+
 class Footprint {
  public:
   // Becomes the bricks within reach.
@@ -80,6 +85,33 @@ class Footprint {
  private:
   Lists lists_;
   BrickDepths::Offset offset_{};
+};
+
+// The bricks within reach, with the narrow ones apart from the wide, so that each kind has a loop of its own.
+// All three lists have numbers of lines.
+class SortedFootprint {
+ public:
+  void find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach, const std::byte* extent);
+
+  [[nodiscard]] std::span<const std::uint16_t> narrow(std::size_t channel) const { return list(2 * channel); }
+  [[nodiscard]] std::span<const std::uint16_t> wide(std::size_t channel) const {
+    return list((2 * channel) + 1);
+  }
+  // All that are read, padded to a whole number of eights.
+  [[nodiscard]] std::span<const std::uint16_t> lines() const { return {lists_.lines.data(), lists_.count}; }
+
+  struct Lists {
+    std::size_t count = 0;
+    std::array<std::uint16_t, (2 * kMostChannels) + 1> starts{};
+    std::array<std::uint16_t, kMaxPackedLines + 64> lines;
+  };
+
+ private:
+  [[nodiscard]] std::span<const std::uint16_t> list(std::size_t index) const {
+    return {&lists_.lines[lists_.starts[index]], &lists_.lines[lists_.starts[index + 1]]};
+  }
+
+  Lists lists_;
 };
 
 // Into the first-level cache. A Zen 5 that has just woken drops many prefetches into the second.

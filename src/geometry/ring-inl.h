@@ -29,47 +29,62 @@ HWY_INLINE Vector choose(Vector mask, Vector ones, Vector zeros) {
   return _mm512_ternarylogic_epi32(zeros, ones, mask, 0xD8);
 }
 
-// A queue of the lines that will be read soon, which the loops fetch a few at a time. They go to the
-// second-level cache, which can wait for more of them at once. A busy CPU drops some, so each is asked for
-// twice.
+// A queue of the lines that will be read soon, which the loops fetch a few at a time. A busy CPU drops some,
+// so each is asked for twice.
 struct Fetches {
   static constexpr std::ptrdiff_t kRepeatAfter = 64;  // So many addresses can be read before the first.
 
   const std::byte* const* next = nullptr;
   const std::byte* const* end = nullptr;  // Twelve more can be read.
+  // Otherwise they go to the second-level cache, which can wait for more of them at once.
+  bool to_first_level = false;
 
   template <std::ptrdiff_t kCount>
   HWY_INLINE void issue() {
     if (next >= end) return;
-    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 2);
-    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 2);
+    to_first_level ? fetch<kCount, 3>() : fetch<kCount, 2>();
     next += kCount;
+  }
+
+  template <std::ptrdiff_t kCount, int kLocality>
+  HWY_INLINE void fetch() const {
+    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, kLocality);
+    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, kLocality);
   }
 };
 
-// Puts the listed bricks of one channel in the ring. `height` is that of the extent's centre.
-HWY_NOINLINE void fold(const RingFrame& frame, const Bricks bricks, std::span<const std::uint16_t> list,
-                       const RingFrame::Turn& turn, std::int32_t height, std::byte* ring) {
-  alignas(64) static constexpr std::array<std::byte, kLineBytes> kNoHighBytes{};
+// Puts one channel's part of a footprint in the ring. `height` is that of the extent's centre.
+HWY_NOINLINE void fold(const RingFrame& frame, const std::byte* extent, std::size_t channel,
+                       const SortedFootprint& footprint, const RingFrame::Turn& turn, std::int32_t height,
+                       std::byte* ring) {
+  const Bricks bricks(extent, channel);
   const std::array bytes{load(turn.bytes.data()), load(&turn.bytes[32])};
-  const std::array ceilings{_mm512_sub_epi16(load(turn.ceilings.data()), words(height)),
-                            _mm512_sub_epi16(load(&turn.ceilings[32]), words(height))};
-  const auto put = [&](std::size_t brick) HWY_ATTR __attribute__((always_inline)) {
-    // Wide bricks lie among narrow ones in no order, so both take the same path.
-    const std::size_t note = bricks.notes()[brick];
-    const bool wide = __builtin_unpredictable(note % 2 != 0);
-    const Vector lows = load(bricks.bytes(brick));
-    const Vector highs = load(wide ? bricks.high_bytes(note) : kNoHighBytes.data());
-    const Vector base = words(static_cast<std::int32_t>(wide ? 0 : note));
+  const std::array highest{_mm512_sub_epi16(load(turn.ceilings.data()), words(height + 1)),
+                           _mm512_sub_epi16(load(&turn.ceilings[32]), words(height + 1))};
+  const Vector kept = words(2 * frame.ceiling);
+  const auto put = [&](std::size_t brick, const auto& widen) HWY_ATTR __attribute__((always_inline)) {
     std::byte* const home = ring + frame.homes[brick];
+    const Vector own = ints(frame.heights[brick]);
     for (std::size_t half = 0; half < 2; ++half) {
       _mm512_mask_storeu_epi16(home + (half * 2 * kRingRowBytes),
-                               _mm512_cmplt_epi16_mask(ints(frame.heights[brick]), ceilings[half]),
-                               _mm512_add_epi16(_mm512_permutex2var_epi8(lows, bytes[half], highs), base));
+                               _mm512_cmplt_epu16_mask(_mm512_sub_epi16(highest[half], own), kept),
+                               widen(bytes[half]));
     }
   };
-  HWY_UNROLL(2)
-  for (const std::size_t brick : list) put(brick);
+  for (const std::size_t line : footprint.narrow(channel)) {
+    const std::size_t brick = line - (channel * kChannelLines);
+    const Vector lows = load(bricks.bytes(brick));
+    const Vector base = words(bricks.notes()[brick]);
+    put(brick, [&](Vector order) HWY_ATTR {
+      return _mm512_add_epi16(_mm512_permutexvar_epi8(order, lows) & words(0xFF), base);
+    });
+  }
+  for (const std::size_t line : footprint.wide(channel)) {
+    const std::size_t brick = line - (channel * kChannelLines);
+    const Vector lows = load(bricks.bytes(brick));
+    const Vector highs = load(bricks.high_bytes(bricks.notes()[brick]));
+    put(brick, [&](Vector order) HWY_ATTR { return _mm512_permutex2var_epi8(lows, order, highs); });
+  }
 }
 
 // Turns the bricks of some pairs of rows into those rows, in place: a transposition of 8 x 8 quadwords.

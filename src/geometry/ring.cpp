@@ -4,6 +4,10 @@
 #include <memory>
 #include <optional>
 
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
 #include "base/result.h"
 #include "geometry/aligned.h"
 #include "geometry/painter.h"
@@ -20,6 +24,17 @@ namespace microtome::geometry::HWY_NAMESPACE {
 
 #if HWY_TARGET == HWY_AVX3_DL
 
+// A Zen 5 drops many prefetches into the second-level cache, and a Zen 4 is slowed by those into the first.
+// Each loses a fifth of its time with the other's. See journal/ring-kernel.md.
+bool is_zen_5_or_later() {
+  std::array<unsigned, 4> answer{};
+  __get_cpuid(0, answer.data(), &answer[1], &answer[2], &answer[3]);
+  if (answer[1] != signature_AMD_ebx) return false;
+  __get_cpuid(1, answer.data(), &answer[1], &answer[2], &answer[3]);
+  const unsigned family = (answer[0] >> 8 & 0xF) + (answer[0] >> 20 & 0xFF);
+  return family >= 0x1A;
+}
+
 // Finds the footprints of sources some turns before they are read, and queues their lines.
 class Lookahead {
  public:
@@ -27,22 +42,27 @@ class Lookahead {
     plane_ = &plane;
     depths_.emplace(plane);
     sources_ = sources;
-    listed_ = 0;
-    fetches = {&queue_[Fetches::kRepeatAfter], &queue_[Fetches::kRepeatAfter]};
+    queued_ = listed_ = 0;
+    fetches.next = fetches.end = &queue_[Fetches::kRepeatAfter];
     ends_.fill(queue_.data());
     for (const Source& source : sources) touch_ends(plane.type, source.voxels);
   }
 
   // Lists what follows the column that ends there, and sees that its own lines have been asked for.
   HWY_NOINLINE void reach(std::size_t end) {
+    // A list is read a turn after it was written, since a load that spans several fresh stores must wait.
+    while (queued_ < listed_) enqueue(queued_++);
     while (listed_ < std::min(end + kAhead, sources_.size())) list(listed_++);
+    if (queued_ < end) {
+      while (queued_ < listed_) enqueue(queued_++);
+    }
     for (const auto* const due = ends_[(end - 1) % kKept]; fetches.next < due;) fetches.issue<4>();
   }
-  [[nodiscard]] std::span<const std::uint16_t> bricks(std::size_t index) const {
-    return footprints_[index % kKept].bricks();
+  [[nodiscard]] const SortedFootprint& footprint(std::size_t index) const {
+    return footprints_[index % kKept];
   }
 
-  Fetches fetches;
+  Fetches fetches{.to_first_level = is_zen_5_or_later()};
 
  private:
   static constexpr std::size_t kAhead = 8;
@@ -51,17 +71,19 @@ class Lookahead {
   void list(std::size_t index) {
     if (index + 2 < sources_.size()) prefetch_ends(plane_->type, sources_[index + 2].voxels);
     const auto& [voxels, cell] = sources_[index];
-    Footprint& footprint = footprints_[index % kKept];
-    footprint.find(plane_->type, *depths_, depths_->reach(*plane_, cell), voxels);
+    footprints_[index % kKept].find(plane_->type, *depths_, depths_->reach(*plane_, cell), voxels);
+  }
+
+  void enqueue(std::size_t index) {
     if (fetches.end - queue_.data() > kUsualLines) rewind();
     const std::byte** out = &queue_[fetches.end - queue_.data()];
-    const Vector start = _mm512_set1_epi64(reinterpret_cast<std::intptr_t>(voxels));
-    // There are a whole number of eights.
-    const std::span lines = footprint.lines();
+    const Vector start = _mm512_set1_epi64(reinterpret_cast<std::intptr_t>(sources_[index].voxels));
+    const __m128i apart = _mm_loadu_si128(reinterpret_cast<const __m128i*>(kFetchOrder.data()));
+    const std::span lines = footprint(index).lines();
     for (std::size_t at = 0; at < lines.size(); at += 8, out += 8) {
-      const Vector eight =
-          _mm512_cvtepu16_epi64(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&lines[at])));
-      store(_mm512_add_epi64(start, _mm512_slli_epi64(eight, std::countr_zero(kFetchUnit))), out);
+      const Vector eight = _mm512_cvtepu16_epi64(
+          _mm_shuffle_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&lines[at])), apart));
+      store(_mm512_add_epi64(start, _mm512_slli_epi64(eight, std::countr_zero(kLineBytes))), out);
     }
     ends_[index % kKept] = fetches.end = out;
   }
@@ -73,7 +95,8 @@ class Lookahead {
     if (gone < kUsualLines / 2) return;
     std::copy<const std::byte* const*>(queue_.data() + gone, fetches.end, queue_.data());
     for (auto& end : ends_) end = queue_.data() + std::max<std::ptrdiff_t>(end - queue_.data() - gone, 0);
-    fetches = {fetches.next - gone, fetches.end - gone};
+    fetches.next -= gone;
+    fetches.end -= gone;
   }
 
   static constexpr std::ptrdiff_t kUsualLines = 1024;
@@ -82,7 +105,8 @@ class Lookahead {
   std::optional<BrickDepths> depths_;
   std::span<const Source> sources_;
   std::size_t listed_ = 0;
-  std::array<Footprint, kKept> footprints_;
+  std::size_t queued_ = 0;
+  std::array<SortedFootprint, kKept> footprints_;
   alignas(64) std::array<const std::byte*, kUsualLines + ((kKept + 1) * (kMaxPackedLines + 8))> queue_{};
   std::array<const std::byte* const*, kKept> ends_{};  // Of each source's lines.
 };
@@ -229,14 +253,13 @@ class RingPainter final : public Painter {
 
   void fold_column(std::size_t first, std::span<const Source> column, std::size_t channel, std::byte* ring) {
     const std::size_t c = frame_.c;
-    for (std::size_t turn = 0; turn < column.size(); ++turn) {
-      const std::size_t index = frame_.rise[c] > 0 ? turn : column.size() - 1 - turn;
+    for (std::size_t index = 0; index < column.size(); ++index) {
       const auto& [voxels, cell] = column[index];
       Fixed centre{};
       for (std::size_t axis = 0; axis < 3; ++axis)
         centre[axis] = (cell[axis] * kCell) + (kCell / 2) - corner_[axis];
       const auto height = static_cast<std::int32_t>(std::lrint(Gauge{frame_.rise}.at(centre) / kOne));
-      fold(frame_, Bricks(voxels, channel), lookahead_.bricks(first + index),
+      fold(frame_, voxels, channel, lookahead_.footprint(first + index),
            frame_.turns[cell[c] - column.front().cell[c]], height, ring);
     }
   }

@@ -25,7 +25,7 @@ bool RingFrame::find(const Plane& plane) {
   const Vec3& normal = plane.depth.slope;
   for (std::size_t axis = 0; axis < 3; ++axis) {
     step[axis] = voxels(u[axis]) - (voxels(v[axis]) * voxels(u[b]) / voxels(v[b]));
-    rise[axis] = normal[axis] / normal[c] * (c == 0 ? -kHeightsAVoxel : kHeightsAVoxel);
+    rise[axis] = normal[axis] / normal[c] * kHeightsAVoxel;
   }
   // A sample reads no voxel whose height is 1 + this or more, either way. The rest is for rounding.
   steep = (std::abs(rise[a]) + std::abs(rise[b])) / kHeightsAVoxel > 0.99;
@@ -72,8 +72,8 @@ void RingFrame::place_bricks() {
     homes[brick] =
         (at[a] * kLineBytes) + (at[b] * kBrickSide * kRingRowBytes) + (steep ? at[c] % 2 * kRingSetBytes : 0);
   }
-  // Bricks come in rising order, so a place in the ring ends with its highest voxel below the ceiling.
-  const auto ceiling = static_cast<std::int16_t>((steep ? 3.5 : 2) * kHeightsAVoxel);
+  // Two voxels with one place in the ring are twice this apart, or more, unless they are copies at a seam.
+  ceiling = static_cast<std::int16_t>((steep ? 3.5 : 2) * kHeightsAVoxel);
   for (std::uint32_t turn = 0; turn < turns.size(); ++turn) {
     for (std::uint32_t word = 0; word < kLineBytes; ++word) {
       Dims at{};

@@ -49,8 +49,9 @@ struct RingFrame {
   std::array<Scratch<std::uint32_t>, 3> raised_offsets;
   Range b_offsets;  // Bounds those along b.
 
-  // A height is a distance from the plane along c. It rises with bricks' numbers.
-  Vec3 rise{};                                               // For a step of one voxel along each axis.
+  // A height is a distance from the plane along c.
+  Vec3 rise{};               // For a step of one voxel along each axis.
+  std::int16_t ceiling = 0;  // The ring keeps the voxels that are within this height of the plane.
   alignas(64) std::array<std::uint32_t, kBricks> heights{};  // Of each brick above its extent, in both words.
   alignas(64) std::array<std::uint16_t, kBricks> homes{};    // Where each goes in the ring, in bytes.
   // For each word of a brick in the ring: the bytes that make it, and the height of the brick from which on
