@@ -41,6 +41,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Pieces: cutting, coding and merging by the cube](pieces.md)
 - [Asking by the cube](cubes-on-the-wire.md)
 - [The ring kernel](ring-kernel.md)
+- [Tuning the cut in live nodes](tuning-the-cut.md)
 - [Rays on the scan's own grid](rays-on-the-grid.md)
 - [Joining the 3-D view to the data path](joining-the-3d-view.md)
 - [A smaller sheet](a-smaller-sheet.md)

@@ -48,6 +48,9 @@ Variants were loaded as libraries into one process, and took turns on each plane
 In a later, quieter run the chosen variant gave 0.70 and 0.72. Without first touching every extent's page it gave 0.73 and 0.75.
 Fetching the canvas ahead of the sampler or of the straightening gained under 2%, and was dropped.
 
+**That was a Zen 4. On a Zen 5 the same choice lost all that the ring gains**, and its pieces took 0.93 to 1.8 of the tiles' time. That processor drops many prefetches into the second-level cache,
+as [the tiles' kernel had found](cycles-a-slice.md#each-change). So the kernel asks the processor for its family, and from Zen 5 on it fetches into the first. [Tuning the cut](tuning-the-cut.md) has the trials.
+
 ## Counted, and not built
 
 - A line of a column is often 33 to 40 pixels, and takes two vectors. Sharing one vector between two lines' leftovers would save 9% of sampling, and letting lines run down the image 12%. Either is under 5% of the cut.
