@@ -25,6 +25,7 @@ struct Options {
   NodeId nodes = 240;
   std::uint32_t racks = 12;
   std::uint32_t scans = 6000;
+  std::uint32_t viewed = 0;
   std::uint64_t seed = 1;
   double taker_mb_s = 40;
   double source_mb_s = 125;
@@ -59,6 +60,7 @@ class Stores {
         if (!old.contains(node)) gained[node].push_back(extent);
       }
     }
+    for (const auto& [node, extents] : gained) serving += static_cast<double>(extents.size());
     std::erase_if(version.copied, [](const auto& node) { return node.second.empty(); });
     inexact += gained != std::exchange(version.copied, {}) ? 1 : 0;
     ++switched;
@@ -67,6 +69,7 @@ class Stores {
 
   std::size_t switched = 0;
   std::size_t inexact = 0;
+  double serving = 0;  // New copies of extents, in layouts that have been switched to.
 
  private:
   struct Version {
@@ -196,7 +199,14 @@ class Run {
       const std::size_t takers = links_.tick();
       if (takers > 0 || !progress.empty())
         progress.emplace_back(std::reduce(taken_.begin(), taken_.end()), takers);
-      while (progress.size() % 10 == 1 && whole < names.size() && is_whole(names[whole])) ++whole;
+      while (progress.size() % 10 == 1 && whole < names.size() && is_whole(names[whole])) {
+        if (++whole == options_.viewed)
+          fmt::print("the viewed scans are whole {:.1f} min after the kill\n", seconds(clock_.now() - killed) / 60);
+      }
+      if (progress.size() % 600 == 599) {
+        fmt::print("minute {}: {:.0f} GB copied, of which {:.0f} serve reads\n", 1 + (progress.size() / 600),
+                   progress.back().first * kExtentMb / 1000, stores_.serving * kExtentMb / 1000);
+      }
     }
     fmt::print("whole {:.1f} min after the kill, with {} switches, of which {} were not exact\n",
                seconds(clock_.now() - killed) / 60, stores_.switched, stores_.inexact);
@@ -218,6 +228,7 @@ class Run {
     const sim::Client admin(world_, {"admin", wire::Role::admin});
     std::mt19937_64 random(options_.seed);
     std::vector<std::string> names;
+    std::vector<VersionId> viewed;
     double bytes = 0;
     for (std::uint32_t scan = 0; scan < options_.scans; ++scan) {
       const ScanInfo info = geometry::with_levels({.dims = draw_scan(random)});
@@ -226,6 +237,7 @@ class Run {
       catalog::ScanRecord record{info, pending.nonce, pending.layout};
       record.info.name = pending.name;
       stores_.add(record);
+      if (scan < options_.viewed) viewed.push_back(record.id());
       MT_CHECK(admin.directory->commit_ingest(pending, info).has_value());
       bytes += 2 * static_cast<double>(Box{{}, info.volume.dims}.voxels());
     }
@@ -234,6 +246,7 @@ class Run {
     for (NodeId node = 0; node < options_.nodes; ++node) {
       if (is_doomed(node)) world_.kill(node);
     }
+    world_.machines[is_doomed(0) ? options_.nodes - 1 : 0].viewed = viewed;
     return names;
   }
 
@@ -347,6 +360,7 @@ int main(int argc, char** argv) try {
   app.add_option("--nodes", options.nodes);
   app.add_option("--racks", options.racks);
   app.add_option("--scans", options.scans, "Of 7.5 GB on average");
+  app.add_option("--viewed", options.viewed, "So many of the scans have viewers");
   app.add_option("--seed", options.seed);
   app.add_option("--taker-mb-s", options.taker_mb_s, "What a node copies");
   app.add_option("--source-mb-s", options.source_mb_s, "What a node gives");
@@ -357,6 +371,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--shuffled", options.shuffled, "The machines joined in no order, and not rack by rack");
   app.add_flag("--verbose", options.verbose, "Show the nodes' logs");
   CLI11_PARSE(app, argc, argv);
+  std::ignore = std::setvbuf(stdout, nullptr, _IOLBF, 0);
   spdlog::set_level(options.verbose ? spdlog::level::info : spdlog::level::off);
   bool exact = false;
   microtome::sim::Scheduler clock(options.seed);

@@ -31,6 +31,7 @@
 #include "control/agent.h"
 #include "control/members/cluster_view.h"
 #include "node/planting.h"
+#include "node/load.h"
 #include "node/tile_service.h"
 #include "node/transfer_service.h"
 #include "store/mounts.h"
@@ -272,6 +273,7 @@ class Node {
     options.stalled = [this] { return watch_.hung(); };
     options.log_error = log_error;
     options.token_prefixes = [this] { return book_.prefixes(); };
+    options.take_viewed = node::take_viewed;
     options.voters = [this] { return supervisor_.voters(); };
     if (config_.local) options.local = {{"pid", ::getpid()}, {"dir", dir_.string()}};
     options.local["release"] = MICROTOME_VERSION;

@@ -60,6 +60,7 @@ class NodeAgent final : public Agent {
         catalog_run_(std::move(options.catalog_run)),
         catalog_members_(std::move(options.catalog_members)),
         stalled_(std::move(options.stalled)),
+        take_viewed_(std::move(options.take_viewed)),
         voters_(options.voters),
         hosts_(hosts_for(options)),
         mended_stamp_(store.loss_stamp()),
@@ -210,6 +211,8 @@ class NodeAgent final : public Agent {
     // A node asks the catalog before it takes an ingest's data, so one that has never reached it would only
     // keep the ingest waiting.
     if (!in.contains("heartbeat") && !election_.registered()) own.writable = false;
+    if (in.contains("heartbeat")) own.viewed = take_viewed_();
+    if (heartbeat.down.empty()) own.viewed.clear();
     return own;
   }
 
@@ -321,6 +324,7 @@ class NodeAgent final : public Agent {
   const std::function<std::uint64_t()> catalog_run_;
   const std::function<std::size_t()> catalog_members_;
   const std::function<bool()> stalled_;
+  const std::function<std::vector<VersionId>()> take_viewed_;
   const std::function<std::vector<std::string>()> voters_;
   const CatalogHosts hosts_;
   std::uint64_t mended_stamp_;  // From before the shelves read the disks.

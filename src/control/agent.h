@@ -45,6 +45,8 @@ struct AgentOptions {
   std::function<std::string()> log_error = [] { return ""; };
   // The prefix of every known token. It must not block.
   std::function<std::set<std::string>()> token_prefixes = [] { return std::set<std::string>(); };
+  // Some of the versions that viewers have read since its last call. It must not block.
+  std::function<std::vector<VersionId>()> take_viewed = [] { return std::vector<VersionId>(); };
 };
 
 class Agent {

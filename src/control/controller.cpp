@@ -17,6 +17,7 @@ constexpr Duration kHeartbeat = 1s;
 constexpr Duration kTick = 500ms;
 constexpr Duration kStartTick = 20ms;
 constexpr Duration kAuditTime = 10s;
+constexpr Duration kViewingTime = 1min;  // A viewer who rests is likely to go on.
 constexpr Duration kIsolationTime = 5s;
 constexpr Duration kSharingPatience = 100ms;  // The most that a search waits for the assurance of others.
 constexpr std::size_t kViewsPerHeartbeat = 64;
@@ -196,6 +197,9 @@ void Controller::note_liveness(const NodeSet& asked, const LiveNodes& answered) 
       const Vitals vitals = found == answered.end() ? Vitals{} : found->second;
       node.set_up(vitals.readable, now, lost_after);
       node.vitals = vitals;
+      for (const VersionId version : vitals.viewed) {
+        if (const auto subject = mirror.subject_of(version)) mirror.scan(*subject).viewed_until = now + kViewingTime;
+      }
       node.in_maintenance = view->settings.maintenance.covers(id, unix_ms);
       if (node.in_maintenance) node.excuse_absences();
       // A node that knows that it cannot write also says when it can again.

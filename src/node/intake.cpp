@@ -85,7 +85,11 @@ Result<std::optional<Intake::Admitted>> Intake::admit(wire::Ask& ask, HasRoom ha
   // A blob for another node's store waits for a turn of background work, which lets viewers' tiles go first.
   if (order.background && principal_.is_node() && !decodes) leaf.work = std::max(leaf.work, kCopyWork);
   (order.background ? account_->background_extents : account_->viewed_extents) += std::ssize(needed);
-  if (order.background) meters().background += std::ssize(needed);
+  if (order.background) {
+    meters().background += std::ssize(needed);
+  } else {
+    note_viewed(version);
+  }
   const bool declined = crowded && ask.spreading.threshold > 0 && !demand.lenders;
   return Admitted{std::move(demand), std::move(leaf), std::move(cubes),
                   popularity_,       declined,        std::move(rays)};

@@ -1,5 +1,6 @@
 #include "node/load.h"
 
+#include <array>
 #include <map>
 #include <mutex>
 
@@ -18,7 +19,23 @@ Ledger& ledger() {
   return all;
 }
 
+std::array<std::atomic<VersionId>, 16> viewed;  // By a hash. 0 is none.
+std::atomic<std::uint64_t> viewed_salt = 0;
+
 }  // namespace
+
+void note_viewed(VersionId version) {
+  viewed[mix64(version + viewed_salt) % viewed.size()].store(version, std::memory_order_relaxed);
+}
+
+std::vector<VersionId> take_viewed() {
+  ++viewed_salt;
+  std::vector<VersionId> versions;
+  for (auto& slot : viewed) {
+    if (const VersionId version = slot.exchange(0)) versions.push_back(version);
+  }
+  return versions;
+}
 
 std::shared_ptr<Account> account_of(const std::string& user) {
   auto& [mutex, accounts] = ledger();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/types.h"
 #include "wire/request.h"
 
 namespace microtome::node {
@@ -32,6 +33,11 @@ struct UserLoad {
 };
 
 std::vector<UserLoad> user_loads();
+
+// A small sample of the versions that viewers have read since it was last taken. Each take draws afresh, so a
+// few takes show them all. Thread-safe, and neither blocks.
+void note_viewed(VersionId version);
+std::vector<VersionId> take_viewed();
 
 // Running totals. Two readings give the rates.
 struct Load {

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/json.h"
+#include "base/types.h"
 
 namespace microtome::control {
 
@@ -24,6 +26,7 @@ struct Vitals {
   std::size_t catalog_members = 0;  // See AgentOptions.
   std::uint32_t format_level = 0;   // See readable_format_level.
   bool hidden_room = false;  // It has a failed or read-only disk, which may soon be back with its room.
+  std::vector<VersionId> viewed{};  // While some node is down, a sample of what viewers are reading.
 
   // Moves and repairs leave this much, so that they never close the cluster to ingests.
   [[nodiscard]] std::uint64_t room_for_ingests() const { return (used_bytes + room_bytes) / 50; }
@@ -38,6 +41,6 @@ struct Vitals {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Vitals, loss_stamp, view_digest, readable, writable,
                                                 catalog_run, newcomer, read_only, failed_disk, unix_ms,
                                                 discards, used_bytes, room_bytes, disks, catalog_members,
-                                                format_level, hidden_room)
+                                                format_level, hidden_room, viewed)
 
 }  // namespace microtome::control

@@ -12,7 +12,6 @@ constexpr Duration kMirrorLag = 700ms;  // The time for a job's own writes to re
 constexpr int kMaxDoublings = 4;
 constexpr int kFailuresWhenStuck = 4;
 constexpr std::size_t kMostListed = 4 * std::size_t{kPartExtents};  // By all moves. It bounds their memory.
-constexpr double kShortOfCopies = 1;  // The least danger of a repair. See Planner::danger.
 
 // About how many extents a move lists. A repair lists only those of the holders that are short.
 std::size_t listed_by(const ControllerJob& job) {
@@ -39,7 +38,7 @@ void JobQueue::refill(std::vector<ControllerJob> jobs, Time now) {
   for (ControllerJob& job : jobs) {
     const auto kept = still_resting.insert(resting_.extract({job.kind, job.subject}));
     const Rest rest = kept.inserted ? kept.position->second : Rest{};
-    ranked.emplace_back(std::pair(rest.failures > 0, -job.danger / (1 + rest.turns)), &job);
+    ranked.emplace_back(std::pair(rest.failures > 0, -job.urgency() / (1 + rest.turns)), &job);
   }
   std::ranges::sort(ranked);
   for (const auto& [rank, job] : ranked) waiting_[pool_of(job->kind)].push_back(std::move(*job));

@@ -20,7 +20,7 @@ class JobQueue {
   // node, so it takes many of them to keep all nodes copying.
   [[nodiscard]] std::size_t workers_wanted(Pool pool) const;
 
-  // Replaces the waiting jobs. The most dangerous go first, though less so for each turn that they have used
+  // Replaces the waiting jobs. The most urgent go first, though less so for each turn that they have used
   // up, and those that failed go last.
   void refill(std::vector<ControllerJob> jobs, Time now);
   // The first job whose key is neither running nor resting. A move starts however busy its nodes are, since

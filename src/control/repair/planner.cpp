@@ -16,7 +16,7 @@ std::set<std::string> most_urgent(std::span<const ControllerJob> jobs) {
   for (const ControllerJob& job : jobs) by_kind[job.kind].push_back(&job);
   std::set<std::string> subjects;
   for (auto& [kind, some] : by_kind) {
-    std::ranges::sort(some, {}, [](const ControllerJob* job) { return std::pair(-job->danger, job); });
+    std::ranges::sort(some, {}, [](const ControllerJob* job) { return std::pair(-job->urgency(), job); });
     some.resize(std::min(some.size(), kOfEachKind));
     for (const ControllerJob* job : some) subjects.insert(job->subject);
   }
@@ -102,7 +102,8 @@ bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Co
                     .circumstances = circumstances,
                     .id = scan.id,
                     .nodes = scan.holders,
-                    .extents = scan.extents});
+                    .extents = scan.extents,
+.viewed = now_ < scan.viewed_until && scan.layout->copies() == 2});
     return true;
   }
   const auto up = [&](const auto& spares) { return mirror_.node(spares.first).up; };

@@ -10,6 +10,8 @@ namespace microtome::control {
 // Whether some move is neither running nor resting.
 enum class Waiting : std::uint8_t { none, for_another_turn, for_a_first_turn };
 
+inline constexpr double kShortOfCopies = 1;  // The least danger of a repair. See Planner::danger.
+
 struct ControllerJob {
   enum class Kind : std::uint8_t {
     place,      // Move a version to its wanted layout, or refill the one it has.
@@ -23,7 +25,7 @@ struct ControllerJob {
   };
   Kind kind = Kind::place;
   std::string subject;  // A subject of the Mirror, or a catalog key.
-  double danger = 0;    // The highest goes first.
+  double danger = 0;
 
   Rank rank{};                      // For trim: the state whose grace period has passed.
   catalog::Revision revision = 0;   // For abandon and enrol: the row's, when this was decided.
@@ -33,8 +35,11 @@ struct ControllerJob {
   std::uint64_t version = 0;        // For expire: its number.
   std::vector<NodeId> nodes{};      // For place: the version's holders.
   std::uint32_t extents = 0;        // For place.
+  bool viewed = false;  // For place: viewers are reading a version that has no copy to spare.
   std::function<Waiting()> others_wait = [] { return Waiting::none; };  // For place.
 
+  // Viewers cannot get round a slow holder of a last copy, so their scans are repaired before any others.
+  [[nodiscard]] double urgency() const { return viewed && danger >= kShortOfCopies ? danger * kGroupNodes : danger; }
   // Jobs with the same key never run at once.
   [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }
 };
