@@ -63,6 +63,7 @@ struct Filler::Transfer {
   std::size_t total = 0;
   std::size_t tried = 0;
   std::size_t ahead = 0;  // Copied ahead of those, in all replies.
+  NodeId source = kAnyNode;  // Of the first extent of its last fill, if that has only one.
   std::optional<Time> ended;
 };
 
@@ -238,8 +239,12 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
   wire::Calls calls(round, context_.runtime);
   std::map<NodeId, Transfer> transfers;
   const auto ask = [&](NodeId node) {
+    Transfer& transfer = transfers.at(node);
+    const auto givers = copies.sound_copies(transfer.first_untried());
+    transfer.source = givers.size() == 1 ? givers.front() : kAnyNode;
+    round.expect(node, transfer.source);
     calls.start(view->peer(node), "version.fill",
-                catalog::FillOrder{record_, nodes, transfers.at(node).next()}, kFillTime);
+                catalog::FillOrder{record_, nodes, transfer.next()}, kFillTime);
   };
   for (const auto& [node, sources] : pulls) {
     Transfer& transfer = transfers[node] = {&sources};
@@ -285,6 +290,10 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
         slow_links_.note(copies, node, transfer.first_untried(), now);
       if (others_wait() != Waiting::none) end_ = std::min(end_, now);
     }
+    // Second copies are safe wherever their move has got to, so other moves may as well make theirs.
+    if (urgency == TakerQueues::Urgency::last_copies && now < end_ && round.leaves_most_idle() &&
+        others_wait_() != Waiting::none)
+      end_ = now;
     if (now >= end_ + kLastCalls) break;
     for (auto& [node, transfer] : transfers) {
       if (transfer.ended || !round.waits_for(node)) continue;

@@ -5,6 +5,7 @@
 #include <list>
 #include <mutex>
 #include <ranges>
+#include <set>
 
 namespace microtome::control {
 
@@ -13,19 +14,23 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
     std::uint64_t round = 0;
     Urgency urgency{};
     bool large = false;
+    NodeId source = kAnyNode;
     wire::Peer peer;
     std::string method;
     wire::Message request;
     Duration timeout{};
     wire::Rpc::Done done;
+
+    [[nodiscard]] auto rank() const { return std::tuple(urgency, large, round); }
   };
   struct Sent {
     Urgency urgency{};
     bool large = false;
+    NodeId source = kAnyNode;
     Time at;
   };
   struct Taker {
-    std::list<Fill> waiting;             // By urgency, and then in the order in which they came.
+    std::list<Fill> waiting;             // By rank.
     std::map<std::uint64_t, Sent> sent;  // By round, as is the next.
     std::map<std::uint64_t, Duration> answered_in;
 
@@ -37,6 +42,20 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
       return sent.size() + large < kMostFills &&
              (urgency == Urgency::last_copies || urgent == 0 || urgent == sent.size());
     }
+
+    // A node reads one batch at a time from each source. So the large fills that wait for a slow source would
+    // come to hold every place, and gain nothing by it.
+    [[nodiscard]] std::list<Fill>::iterator next() {
+      const auto adds_a_source = [&](const Fill& fill) {
+        return fill.urgency == waiting.front().urgency &&
+               (!fill.large || fill.source == kAnyNode ||
+                std::ranges::count(sent | std::views::values, fill.source, &Sent::source) == 0);
+      };
+      const auto found = std::ranges::find_if(waiting, adds_a_source);
+      return found != waiting.end() ? found : waiting.begin();
+    }
+
+    [[nodiscard]] bool is_short_of_work() const { return waiting.empty() && sent.size() < kMostFills / 4; }
   };
 
   State(wire::Rpc& rpc, Runtime& runtime) : rpc(rpc), runtime(runtime) {}
@@ -45,10 +64,10 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
   void send_what_fits(Taker& taker, std::unique_lock<std::mutex> lock) {
     std::list<Fill> due;
     while (!taker.waiting.empty() && taker.has_room_for(taker.waiting.front().urgency)) {
-      due.splice(due.end(), taker.waiting, taker.waiting.begin());
+      due.splice(due.end(), taker.waiting, taker.next());
       const Fill& fill = due.back();
       MT_CHECK(!taker.sent.contains(fill.round));
-      taker.sent[fill.round] = {fill.urgency, fill.large, runtime.now()};
+      taker.sent[fill.round] = {fill.urgency, fill.large, fill.source, runtime.now()};
     }
     lock.unlock();
     for (Fill& fill : due) {
@@ -71,18 +90,23 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
 
   wire::Rpc& rpc;
   Runtime& runtime;
-  std::atomic<std::uint64_t> rounds = 0;
+  std::atomic<std::uint64_t> last_round = 0;
   std::mutex mutex;
+  std::set<std::uint64_t> rounds;
   std::map<NodeId, Taker> takers;  // None is ever removed.
 };
 
 TakerQueues::TakerQueues(wire::Rpc& rpc, Runtime& runtime) : state_(std::make_shared<State>(rpc, runtime)) {}
 
 TakerQueues::Round::Round(TakerQueues& queues, Urgency urgency, ExtentCounts extents)
-    : state_(queues.state_), urgency_(urgency), extents_(std::move(extents)), number_(++state_->rounds) {}
+    : state_(queues.state_), urgency_(urgency), extents_(std::move(extents)), number_(++state_->last_round) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->rounds.insert(number_);
+}
 
 TakerQueues::Round::~Round() {
   std::unique_lock lock(state_->mutex);
+  state_->rounds.erase(number_);
   for (auto& [node, taker] : state_->takers) {
     taker.answered_in.erase(number_);
     const auto waited =
@@ -97,9 +121,11 @@ void TakerQueues::Round::call_async(const wire::Peer& peer, const std::string& m
                                     Duration timeout, Done done) {
   std::unique_lock lock(state_->mutex);
   State::Taker& taker = state_->takers[peer.id];
-  taker.waiting.insert(std::ranges::upper_bound(taker.waiting, urgency_, {}, &State::Fill::urgency),
-                       {number_, urgency_, extents_.at(peer.id) >= kLargeFill, peer, method,
-                        std::move(request), timeout, std::move(done)});
+  const NodeId source = sources_.contains(peer.id) ? sources_.at(peer.id) : kAnyNode;
+  State::Fill fill{number_, urgency_, extents_.at(peer.id) >= kLargeFill, source, peer, method,
+                        std::move(request), timeout, std::move(done)};
+  const auto place = std::ranges::upper_bound(taker.waiting, fill.rank(), {}, &State::Fill::rank);
+  taker.waiting.insert(place, std::move(fill));
   state_->send_what_fits(taker, std::move(lock));
 }
 
@@ -138,6 +164,17 @@ Waiting TakerQueues::Round::others_wait() const {
     }
   }
   return found;
+}
+
+bool TakerQueues::Round::leaves_most_idle() const {
+  const std::scoped_lock lock(state_->mutex);
+  const auto& rounds = state_->rounds;
+  if (4 * std::distance(rounds.begin(), rounds.find(number_)) < std::ssize(rounds)) return false;
+  const auto idle = [&](NodeId node) {
+    const State::Taker& taker = state_->takers[node];
+    return !taker.sent.contains(number_) && taker.is_short_of_work();
+  };
+  return 2 * std::ranges::count_if(extents_ | std::views::keys, idle) > std::ssize(extents_);
 }
 
 }  // namespace microtome::control

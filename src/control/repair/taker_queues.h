@@ -10,7 +10,8 @@
 
 namespace microtome::control {
 
-// A fill waits only for the node that it is for, so a slow node leaves no other idle. Thread-safe.
+// A fill waits only for the node that it is for, so a slow node leaves no other idle. Each node serves the
+// oldest rounds first, since new copies serve no reads until their whole move has ended. Thread-safe.
 class TakerQueues {
   struct State;
 
@@ -32,6 +33,8 @@ class TakerQueues {
     Round(const Round&) = delete;
     Round& operator=(const Round&) = delete;
 
+    // The node's next fill will mostly wait for that source.
+    void expect(NodeId node, NodeId source) { sources_[node] = source; }
     // The timeout counts from the end of the wait.
     void call_async(const wire::Peer& peer, const std::string& method, wire::Message request,
                     Duration timeout, Done done) override;
@@ -44,12 +47,16 @@ class TakerQueues {
     [[nodiscard]] std::size_t fills_on(NodeId node) const;
     // Whether a fill of another round waits, and whether such a one is for last copies.
     [[nodiscard]] Waiting others_wait() const;
+    // Whether most of its nodes have done their part, and are short of work. Never so for the oldest quarter of
+    // the rounds, which wait for their last nodes and so end their moves.
+    [[nodiscard]] bool leaves_most_idle() const;
 
    private:
     const std::shared_ptr<State> state_;
     const Urgency urgency_;
     const ExtentCounts extents_;  // For each node.
     const std::uint64_t number_;
+    std::map<NodeId, NodeId> sources_;
   };
 
   // Both must outlive every round.
