@@ -64,6 +64,7 @@ struct Filler::Transfer {
   std::size_t tried = 0;
   std::size_t ahead = 0;  // Copied ahead of those, in all replies.
   NodeId source = kAnyNode;  // Of the first extent of its last fill, if that has only one.
+  Duration time{};  // That the node had had its fills for, at its last reply.
   std::optional<Time> ended;
 };
 
@@ -267,7 +268,10 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
       Transfer& transfer = transfers.at(answer->peer.id);
       const std::size_t before = transfer.tried + transfer.ahead;
       const bool goes_on = take_reply(*answer, transfer);
-      since_brisk += transfer.tried + transfer.ahead - before;
+      const std::size_t brought = transfer.tried + transfer.ahead - before;
+      const Duration time = round.time_on(answer->peer.id);
+      slow_links_.note_pace(transfer.source, answer->peer.id, per_second(brought, time - std::exchange(transfer.time, time)), now);
+      since_brisk += brought;
       if (since_brisk >= kUnseenExtents) {
         since_brisk = 0;
         brisk_at = now;
@@ -357,7 +361,8 @@ bool Filler::blames_another(NodeId node) const {
   });
 }
 
-// A node that works on many fills gives this one only a part of its time.
+// A node that works on many fills gives this one only a part of its time. It is not to blame if its source
+// gives nobody much more.
 std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transfers,
                                         const TakerQueues::Round& round) const {
   if (transfers.size() < 2) return std::nullopt;
@@ -371,7 +376,8 @@ std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transf
     if (transfer.ended || time < kPatience) continue;
     const std::size_t at_most = std::min(transfer.total, transfer.done() + kUnseenExtents);
     const double at_best = per_second(at_most * std::max<std::size_t>(round.fills_on(node), 1), time);
-    if (at_best < kStragglerPace * paces[paces.size() / 2] && !blames_another(node)) return node;
+    const double usual = std::min(paces[paces.size() / 2], slow_links_.best_pace_beside(transfer.source, node, context_.runtime.now()));
+    if (at_best < kStragglerPace * usual && !blames_another(node)) return node;
   }
   return std::nullopt;
 }

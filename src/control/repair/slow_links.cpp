@@ -1,11 +1,13 @@
 #include "control/repair/slow_links.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace microtome::control {
 namespace {
 
 constexpr Duration kMemory = 40s;  // Each move that waits for the link renews it.
+constexpr Duration kPaceMemory = 10s;
 
 }  // namespace
 
@@ -48,6 +50,20 @@ Result<> SlowLinks::put_off(const Copies& copies, Pulls& pulls, Time now) {
   pulls = std::move(quick);
   // It only ends the turn. A failure would put the job behind every move, even those of a drain.
   return fail(Code::overloaded, "other scans have their turn before a slow link");
+}
+
+void SlowLinks::note_pace(NodeId source, NodeId taker, double pace, Time now) {
+  const std::scoped_lock lock(mutex_);
+  if (source != kAnyNode) paces_[source][taker] = {now, pace};
+}
+
+double SlowLinks::best_pace_beside(NodeId source, NodeId taker, Time now) {
+  const std::scoped_lock lock(mutex_);
+  std::optional<double> best;
+  for (const auto& [other, noted] : paces_[source]) {
+    if (other != taker && now - noted.first < kPaceMemory) best = std::max(best.value_or(0), noted.second);
+  }
+  return best.value_or(std::numeric_limits<double>::infinity());
 }
 
 }  // namespace microtome::control
