@@ -294,10 +294,7 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
         slow_links_.note(copies, node, transfer.first_untried(), now);
       if (others_wait() != Waiting::none) end_ = std::min(end_, now);
     }
-    // Second copies are safe wherever their move has got to, so other moves may as well make theirs.
-    if (urgency == TakerQueues::Urgency::last_copies && now < end_ && round.leaves_most_idle() &&
-        others_wait_() != Waiting::none)
-      end_ = now;
+    if (urgency == TakerQueues::Urgency::last_copies && now < end_) end_ = end_of_repair_turn(round, now);
     if (now >= end_ + kLastCalls) break;
     for (auto& [node, transfer] : transfers) {
       if (transfer.ended || !round.waits_for(node)) continue;
@@ -320,6 +317,13 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
     return fail(Code::overloaded, "other scans have their turn");
   MT_TRY(whole);
   return gave_up;
+}
+
+// New copies serve no reads until their move has ended, so the oldest moves wait for their last nodes. They
+// are safe at once, though, so a younger move gives its place to one that has work for the other nodes.
+Time Filler::end_of_repair_turn(const TakerQueues::Round& round, Time now) const {
+  if (round.is_senior()) return std::max(end_, now + kPatience);
+  return round.leaves_most_idle() && others_wait_() != Waiting::none ? now : end_;
 }
 
 void Filler::note_round(const std::map<NodeId, Transfer>& transfers, Time start) {

@@ -68,6 +68,7 @@ class Filler {
                            Distrust& distrust, std::optional<Copies> known, Scope scope = Scope::all);
   // Has other nodes of `target` take the extents with one copy that those among the `nodes` could not get.
   Pulls relay(const Copies& copies, const catalog::Layout& target, const NodeSet& nodes);
+  [[nodiscard]] Time end_of_repair_turn(const TakerQueues::Round& round, Time now) const;
   void note_round(const std::map<NodeId, Transfer>& transfers, Time start);
   // Returns whether the node can go on.
   bool take_reply(const wire::Calls::Answer& answer, Transfer& transfer);

@@ -166,10 +166,14 @@ Waiting TakerQueues::Round::others_wait() const {
   return found;
 }
 
-bool TakerQueues::Round::leaves_most_idle() const {
+bool TakerQueues::Round::is_senior() const {
   const std::scoped_lock lock(state_->mutex);
   const auto& rounds = state_->rounds;
-  if (4 * std::distance(rounds.begin(), rounds.find(number_)) < std::ssize(rounds)) return false;
+  return 4 * std::distance(rounds.begin(), rounds.find(number_)) < std::ssize(rounds);
+}
+
+bool TakerQueues::Round::leaves_most_idle() const {
+  const std::scoped_lock lock(state_->mutex);
   const auto idle = [&](NodeId node) {
     const State::Taker& taker = state_->takers[node];
     return !taker.sent.contains(number_) && taker.is_short_of_work();

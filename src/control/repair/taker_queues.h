@@ -47,8 +47,9 @@ class TakerQueues {
     [[nodiscard]] std::size_t fills_on(NodeId node) const;
     // Whether a fill of another round waits, and whether such a one is for last copies.
     [[nodiscard]] Waiting others_wait() const;
-    // Whether most of its nodes have done their part, and are short of work. Never so for the oldest quarter of
-    // the rounds, which wait for their last nodes and so end their moves.
+    // Whether it is among the oldest quarter of the rounds.
+    [[nodiscard]] bool is_senior() const;
+    // Whether most of its nodes have done their part, and are short of work.
     [[nodiscard]] bool leaves_most_idle() const;
 
    private:
