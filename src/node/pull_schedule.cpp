@@ -11,7 +11,6 @@ constexpr Duration kQueue = 5ms;  // What a batch may wait in the network, beyon
 // step.
 constexpr Duration kDistanceStep = 1ms;
 constexpr double kLargestBatch = 64;
-constexpr std::size_t kMostBatches = 32;  // Their blobs are in memory.
 constexpr double kMostGrowth = 2;
 constexpr Duration kStallTime = 10s;  // A full queue, or a lack of descriptors, shows sooner.
 
@@ -32,7 +31,7 @@ PullSchedule::Turn PullSchedule::take(Strand& strand, Time now) {
   Source& source = sources_[strand.source];
   if (std::ranges::count(source.waiting, &strand) == 0) source.waiting.push_back(&strand);
   Turn turn;
-  if (source.out > 0 || source.waiting.front() != &strand || batches_ == kMostBatches) return turn;
+  if (source.out > 0 || source.waiting.front() != &strand || is_full()) return turn;
   if (now < source.rests_until) {
     turn.retry_at = source.rests_until;
     return turn;

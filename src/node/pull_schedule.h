@@ -44,10 +44,13 @@ class PullSchedule {
   // The source gets no batch before then.
   void rest(NodeId source, Time until);
   void leave(const Strand& strand);
+  // Whether a strand may be waiting for another source's batch to end.
+  [[nodiscard]] bool is_full() const { return batches_ == kMostBatches; }
 
  private:
   // Others' load can delay every answer, and repair must not then dwindle. This takes 1 ms at 1 Gbit/s.
   static constexpr double kLeastBatch = 4;
+  static constexpr std::size_t kMostBatches = 32;  // Their blobs are in memory.
 
   struct Source {
     std::deque<const Strand*> waiting;

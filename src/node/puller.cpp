@@ -1,6 +1,6 @@
 #include "node/puller.h"
 
-#include <list>
+#include <condition_variable>
 #include <set>
 #include <thread>
 
@@ -60,14 +60,17 @@ class Puller::Pull {
   // An exception would leave batches that refer to this, and sources that stay taken.
   Pulled run(Time until) noexcept {  // NOLINT(bugprone-exception-escape)
     std::unique_lock lock(owner_.mutex_);
+    owner_.pulls_.push_back(this);
     while (!strands_.empty()) {
       const auto ended = std::ranges::find_if(strands_, [](const Strand& each) { return each.ended; });
       if (ended != strands_.end()) settle(*ended, lock);
       const bool must_try = purpose_ == Purpose::ingest && pulled_.read.empty() && pulled_.unread.empty();
       const Time wake_at = start_batches(must_try ? Time::max() : until);
       if (ended_or_empty()) continue;
-      wake_at == Time::max() ? owner_.changed_.wait(lock) : void(owner_.changed_.wait_until(lock, wake_at));
+      wake_at == Time::max() ? changed_.wait(lock) : void(changed_.wait_until(lock, wake_at));
     }
+    owner_.pulls_.remove(this);
+    if (owner_.pulls_.empty()) owner_.buffers_.clear();
     std::ranges::sort(pulled_.read);
     std::ranges::sort(pulled_.unread);
     return std::move(pulled_);
@@ -112,13 +115,27 @@ class Puller::Pull {
         continue;
       }
       owner_.schedule_.leave(*strand);
-      owner_.changed_.notify_all();
+      wake_those_waiting_for(strand->source);
       strand = strands_.erase(strand);
     }
     return wake_at;
   }
 
+  // For any source, if it is kAnyNode.
+  void wake_those_waiting_for(NodeId source) {
+    const auto waits = [&](const Strand& each) {
+      return each.batch.empty() && (source == kAnyNode || each.source == source);
+    };
+    for (Pull* pull : owner_.pulls_) {
+      if (std::ranges::any_of(pull->strands_, waits)) pull->changed_.notify_one();
+    }
+  }
+
   void fetch(Strand& strand) {
+    if (!owner_.buffers_.empty()) {
+      strand.blobs = std::move(owner_.buffers_.back());
+      owner_.buffers_.pop_back();
+    }
     std::vector<ExtentId> extents(strand.batch.size());
     std::ranges::transform(strand.batch, extents.begin(), &Wanted::extent);
     const auto on_blob = [&strand](ExtentId extent, ByteView blob) {
@@ -126,12 +143,12 @@ class Puller::Pull {
       ops::append_blob(strand.blobs, extent, blob);
       return Result<>();
     };
-    const auto on_end = [&strand, &owner = owner_](Result<> outcome) {
-      const std::scoped_lock lock(owner.mutex_);
+    const auto on_end = [this, &strand](Result<> outcome) {
+      const std::scoped_lock lock(owner_.mutex_);
       strand.outcome = std::move(outcome);
       strand.transit = std::exchange(strand.job, nullptr)->stats.longest_transit;
       strand.ended = true;
-      owner.changed_.notify_all();
+      changed_.notify_one();
     };
     auto job = std::make_unique<BatchJob>(strand.version, std::move(extents), on_blob, on_end);
     job->holders = holders_of(strand.batch);
@@ -146,16 +163,19 @@ class Puller::Pull {
   void settle(Strand& strand, std::unique_lock<std::mutex>& lock) {
     lock.unlock();
     const std::size_t bytes = strand.blobs.size();
-    kept_ = kept_ && keep_(std::exchange(strand.blobs, {}).view());
+    kept_ = kept_ && keep_(strand.blobs.view());
+    strand.blobs.clear();
     const Time resume_at = owner_.courtesy_.after_repair(bytes, Clock::now());
     pulled_.read.insert(pulled_.read.end(), strand.arrived.begin(), strand.arrived.end());
-    std::erase_if(strand.batch,
-                  [&](const Wanted& each) { return std::ranges::count(strand.arrived, each.extent) > 0; });
-    if (!strand.outcome) note_unread(strand.batch, strand.outcome.error());
+    std::vector<Wanted> unread;
+    std::ranges::copy_if(strand.batch, std::back_inserter(unread),
+                  [&](const Wanted& each) { return std::ranges::count(strand.arrived, each.extent) == 0; });
+    if (!strand.outcome) note_unread(unread, strand.outcome.error());
     lock.lock();
-    owner_.schedule_.finish(strand.source, strand.batch, strand.outcome, strand.transit, Clock::now());
+    owner_.buffers_.push_back(std::exchange(strand.blobs, {}));
+    wake_those_waiting_for(owner_.schedule_.is_full() ? kAnyNode : strand.source);
+    owner_.schedule_.finish(strand.source, unread, strand.outcome, strand.transit, Clock::now());
     owner_.schedule_.rest(strand.source, resume_at);
-    owner_.changed_.notify_all();
     strand.batch.clear();
     strand.arrived.clear();
     strand.ended = false;
@@ -170,7 +190,8 @@ class Puller::Pull {
   const Purpose purpose_;
   const Keep& keep_;
   ops::Engine* engine_ = nullptr;
-  std::list<Strand> strands_;
+  std::list<Strand> strands_;  // While it runs, the list and each batch change only under the mutex.
+  std::condition_variable changed_;
   Pulled pulled_;
   bool kept_ = true;
 };

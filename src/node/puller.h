@@ -1,8 +1,8 @@
 // Reads extents from other nodes for all of this node's fills, as PullSchedule directs.
 #pragma once
 
-#include <condition_variable>
 #include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 
@@ -51,7 +51,8 @@ class Puller {
   const RosterFor roster_for_;
   Courtesy& courtesy_;
   std::mutex mutex_;
-  std::condition_variable changed_;
+  std::list<Pull*> pulls_;
+  std::vector<Bytes> buffers_;  // That batches have used, while any pull runs. Fresh memory costs more than a copy.
   PullSchedule schedule_;
   std::unique_ptr<ops::Engine> engine_;  // Started by the first pull.
 };

@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kMagic = "MT computed seg\n";
 constexpr std::uint64_t kComputedRoom = 4'000'000'000'000;  // Of each disk, while the real one has room.
 constexpr std::uint64_t kLeastRealRoom = 512 * kMiB;
-constexpr std::uint64_t kReadBytes = 2 * kMiB;
+constexpr std::uint64_t kReadBytes = 256 * kKiB;
 
 static_assert(sizeof(ComputedBlob) == 8);
 
@@ -30,8 +30,9 @@ class Window {
   ByteView at(std::uint64_t offset, std::uint64_t bytes, std::uint64_t ahead = 0) {
     if (offset < begin_ || offset + bytes > end_) {
       begin_ = block_floor(offset);
-      blocks_ = Blocks(block_ceil(offset + bytes + ahead) - begin_);
-      end_ = begin_ + std::max<std::int64_t>(file_.read(begin_, blocks_.span()), 0);
+      const std::size_t length = block_ceil(offset + bytes + ahead) - begin_;
+      if (length > blocks_.span().size()) blocks_ = Blocks(length);
+      end_ = begin_ + std::max<std::int64_t>(file_.read(begin_, blocks_.span().first(length)), 0);
     }
     return offset + bytes > end_ ? ByteView() : blocks_.span().subspan(offset - begin_, bytes);
   }
