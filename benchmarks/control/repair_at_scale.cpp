@@ -113,8 +113,8 @@ class Links {
     strands_.clear();
     for (Fill* fill : fills_) {
       for (auto& [source, strand] : *fill) {
-        strand.rate = std::min(strand.wanted - strand.got, in_a_tick(options_.pair_mb_s));
-        if (strand.rate > 0) strands_.push_back(&strand);
+        strand.rate = in_a_tick(options_.pair_mb_s);  // Strands take turns, however little is left of them.
+        if (strand.got < strand.wanted) strands_.push_back(&strand);
       }
     }
     limit([&](const Strand& each) {

@@ -71,7 +71,7 @@ struct Filler::Transfer {
 Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
                std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, TakerQueues& queues,
                const std::atomic<bool>& stopping, std::function<bool()> current,
-               std::function<Waiting()> others_wait)
+               std::function<Waiting()> others_wait, bool viewed)
     : context_(context),
       audit_(audit),
       record_(record),
@@ -80,7 +80,8 @@ Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanR
       queues_(queues),
       stopping_(stopping),
       current_(std::move(current)),
-      others_wait_(std::move(others_wait)) {}
+      others_wait_(std::move(others_wait)),
+ viewed_(viewed) {}
 
 Census Filler::begin_turn(NodeSet afresh) {
   std::uint64_t circumstances = mix64(record_.id()) + record_.layout.hash();
@@ -319,10 +320,10 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
   return gave_up;
 }
 
-// New copies serve no reads until their move has ended, so the oldest moves wait for their last nodes. They
+// New copies serve no reads until their move has ended, so the oldest and the viewed wait for their last nodes. They
 // are safe at once, though, so a younger move gives its place to one that has work for the other nodes.
 Time Filler::end_of_repair_turn(const TakerQueues::Round& round, Time now) const {
-  if (round.is_senior()) return std::max(end_, now + kPatience);
+  if (viewed_ || round.is_senior()) return std::max(end_, now + kPatience);
   return round.leaves_most_idle() && others_wait_() != Waiting::none ? now : end_;
 }
 

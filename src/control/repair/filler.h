@@ -35,7 +35,7 @@ class Filler {
   Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanRecord& record,
          std::atomic<std::uint64_t>& copied, SlowLinks& slow_links, TakerQueues& queues,
          const std::atomic<bool>& stopping, std::function<bool()> current,
-         std::function<Waiting()> others_wait);
+         std::function<Waiting()> others_wait, bool viewed);
 
   // Asks the nodes that are up what they have. A node outside `afresh` is not asked if its audit is current
   // and found exactly its share. It takes over the last turn's notes, if those still hold.
@@ -88,6 +88,7 @@ class Filler {
   const std::atomic<bool>& stopping_;
   const std::function<bool()> current_;
   const std::function<Waiting()> others_wait_;
+  const bool viewed_;  // See ControllerJob.
   NodeSet afresh_;
   std::shared_ptr<CensusNotes> notes_;
   Time end_ = Time::max();  // A turn counts from its first copy, however long the census took.

@@ -24,7 +24,7 @@ Jobs::Place::Place(Jobs& jobs, const ControllerJob& job, ScanRow row)
       holders_(sharers(record_, record_.layout)),
       filler_(
           context_, audit_, record_, jobs.copied_extents_, jobs.slow_links_, jobs.taker_queues_,
-          jobs.stopping_, [this] { return is_current(); }, job.others_wait),
+          jobs.stopping_, [this] { return is_current(); }, job.others_wait, job.viewed),
       booking_(context_, audit_, record_, jobs.live(holders_)) {}
 
 // Every move asks twice a second, and `wanted` holds the mirror's lock for a look at every node.
