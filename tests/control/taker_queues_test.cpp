@@ -15,9 +15,12 @@ using Urgency = TakerQueues::Urgency;
 class TakerQueuesTest : public testing::Test, wire::Rpc {
  protected:
   TakerQueues::Round& start(const std::string& name, const ExtentCounts& extents,
-                            Urgency urgency = Urgency::last_copies) {
+                            Urgency urgency = Urgency::last_copies, NodeId source = kAnyNode) {
     TakerQueues::Round& round = rounds.try_emplace(name, queues_, urgency, extents).first->second;
-    for (const auto& [node, count] : extents) round.call_async({node}, name, {}, 1s, [](const auto&) {});
+    for (const auto& [node, count] : extents) {
+      round.expect(node, source);
+      round.call_async({node}, name, {}, 1s, [](const auto&) {});
+    }
     return round;
   }
   void start_many(std::size_t count, const ExtentCounts& extents) {
@@ -78,6 +81,38 @@ TEST_F(TakerQueuesTest, ARoundThatEndsGivesUpItsPlacesOnce) {
   EXPECT_EQ(calls[0].back().first, "10");
   answer_oldest(0);
   EXPECT_TRUE(rounds.at("11").waits_for(0));
+}
+
+TEST_F(TakerQueuesTest, AnOlderRoundAsksAgainAheadOfYoungerOnes) {
+  start_many(12, {{0, 1000}});
+  answer_oldest(0);
+  rounds.at("0").call_async({0}, "0 again", {}, 1s, [](const auto&) {});
+  start("small", {{0, 10}});
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].at(7).first, "small");
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].at(7).first, "0 again");
+}
+
+TEST_F(TakerQueuesTest, FillsFromOneSourceDoNotKeepOutThoseFromAnother) {
+  for (int k = 0; k < 12; ++k) start(std::to_string(k), {{0, 1000}}, Urgency::last_copies, 1);
+  start("other source", {{0, 1000}}, Urgency::last_copies, 2);
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].back().first, "other source");
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].back().first, "8");
+}
+
+TEST_F(TakerQueuesTest, ARoundKnowsWhenMostOfItsNodesLackWork) {
+  const auto& round = start("first", {{0, 1000}, {1, 1000}, {2, 1000}});
+  start_many(4, {{1, 1000}});
+  EXPECT_TRUE(round.is_senior());
+  EXPECT_FALSE(rounds.at("2").is_senior());
+  answer_oldest(0);
+  answer_oldest(1);
+  EXPECT_FALSE(round.leaves_most_idle());
+  answer_oldest(1);
+  EXPECT_TRUE(round.leaves_most_idle());
 }
 
 // Node 1 takes its share of every scan, and is slow. The others must not wait for it.
