@@ -201,7 +201,8 @@ class Run {
         progress.emplace_back(std::reduce(taken_.begin(), taken_.end()), takers);
       while (progress.size() % 10 == 1 && whole < names.size() && is_whole(names[whole])) {
         if (++whole == options_.viewed)
-          fmt::print("the viewed scans are whole {:.1f} min after the kill\n", seconds(clock_.now() - killed) / 60);
+          fmt::print("the viewed scans are whole {:.1f} min after the kill\n",
+                     seconds(clock_.now() - killed) / 60);
       }
       if (progress.size() % 600 == 599) {
         fmt::print("minute {}: {:.0f} GB copied, of which {:.0f} serve reads\n", 1 + (progress.size() / 600),

@@ -198,7 +198,8 @@ void Controller::note_liveness(const NodeSet& asked, const LiveNodes& answered) 
       node.set_up(vitals.readable, now, lost_after);
       node.vitals = vitals;
       for (const VersionId version : vitals.viewed) {
-        if (const auto subject = mirror.subject_of(version)) mirror.scan(*subject).viewed_until = now + kViewingTime;
+        if (const auto subject = mirror.subject_of(version))
+          mirror.scan(*subject).viewed_until = now + kViewingTime;
       }
       node.in_maintenance = view->settings.maintenance.covers(id, unix_ms);
       if (node.in_maintenance) node.excuse_absences();

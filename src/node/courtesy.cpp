@@ -16,7 +16,9 @@ constexpr Duration kSamplePeriod = 100ms;
 constexpr double kRoomy = 0.3;
 constexpr double kCrowded = 0.6;
 constexpr double kLeastIngestBytesASecond = 8e6;
-constexpr double kLeastRepairBytesASecond = 10e6;  // For each of the node's threads.
+// For each of the node's threads. With four, a rack of a 45 TB cluster has its copies in a quarter of an
+// hour.
+constexpr double kLeastRepairBytesASecond = 14e6;
 constexpr Duration kLongestWait = 500ms;  // So that many ingests at once do not time out behind each other.
 
 }  // namespace

@@ -168,8 +168,9 @@ class Puller::Pull {
     const Time resume_at = owner_.courtesy_.after_repair(bytes, Clock::now());
     pulled_.read.insert(pulled_.read.end(), strand.arrived.begin(), strand.arrived.end());
     std::vector<Wanted> unread;
-    std::ranges::copy_if(strand.batch, std::back_inserter(unread),
-                  [&](const Wanted& each) { return std::ranges::count(strand.arrived, each.extent) == 0; });
+    std::ranges::copy_if(strand.batch, std::back_inserter(unread), [&](const Wanted& each) {
+      return std::ranges::count(strand.arrived, each.extent) == 0;
+    });
     if (!strand.outcome) note_unread(unread, strand.outcome.error());
     lock.lock();
     owner_.buffers_.push_back(std::exchange(strand.blobs, {}));

@@ -52,7 +52,8 @@ class Puller {
   Courtesy& courtesy_;
   std::mutex mutex_;
   std::list<Pull*> pulls_;
-  std::vector<Bytes> buffers_;  // That batches have used, while any pull runs. Fresh memory costs more than a copy.
+  std::vector<Bytes>
+      buffers_;  // That batches have used, while any pull runs. Fresh memory costs more than a copy.
   PullSchedule schedule_;
   std::unique_ptr<ops::Engine> engine_;  // Started by the first pull.
 };

@@ -59,7 +59,7 @@ TEST(Courtesy, RepairUsesWhatViewersLeave) {
   EXPECT_NEAR(repair_rate(0.4, 0.001), 200, 20);
   EXPECT_NEAR(repair_rate(0.4, 0.003), 67, 7);
   EXPECT_NEAR(repair_rate(0.1, 0.001), 500, 50);
-  EXPECT_NEAR(repair_rate(0.9, 0.001), 40, 1);
+  EXPECT_NEAR(repair_rate(0.9, 0.001), 56, 1);
 }
 
 TEST(Courtesy, WaitsAreBoundedAndEndWithTheViewers) {
@@ -69,7 +69,7 @@ TEST(Courtesy, WaitsAreBoundedAndEndWithTheViewers) {
   const Time now = Clock::now();
   for (int batch = 0; batch < 400; ++batch) EXPECT_LE(courtesy.before_ingest(500'000, now), 500ms);
   for (int batch = 0; batch < 40; ++batch)
-    EXPECT_NEAR(to_ms(courtesy.after_repair(1'000'000, now) - now), std::min(25 * batch, 500), 0.01);
+    EXPECT_NEAR(to_ms(courtesy.after_repair(1'400'000, now) - now), std::min(25 * batch, 500), 0.01);
   viewers = false;
   EXPECT_EQ(courtesy.before_ingest(500'000, now + 100ms), 0s);
   EXPECT_EQ(courtesy.after_repair(1'000'000, now + 100ms), now + 100ms);

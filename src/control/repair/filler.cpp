@@ -62,9 +62,9 @@ struct Filler::Transfer {
   const Pulls::mapped_type* sources = nullptr;
   std::size_t total = 0;
   std::size_t tried = 0;
-  std::size_t ahead = 0;  // Copied ahead of those, in all replies.
+  std::size_t ahead = 0;     // Copied ahead of those, in all replies.
   NodeId source = kAnyNode;  // Of the first extent of its last fill, if that has only one.
-  Duration time{};  // That the node had had its fills for, at its last reply.
+  Duration time{};           // That the node had had its fills for, at its last reply.
   std::optional<Time> ended;
 };
 
@@ -81,7 +81,7 @@ Filler::Filler(const Context& context, ReplicaAudit& audit, const catalog::ScanR
       stopping_(stopping),
       current_(std::move(current)),
       others_wait_(std::move(others_wait)),
- viewed_(viewed) {}
+      viewed_(viewed) {}
 
 Census Filler::begin_turn(NodeSet afresh) {
   std::uint64_t circumstances = mix64(record_.id()) + record_.layout.hash();
@@ -245,8 +245,8 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
     const auto givers = copies.sound_copies(transfer.first_untried());
     transfer.source = givers.size() == 1 ? givers.front() : kAnyNode;
     round.expect(node, transfer.source);
-    calls.start(view->peer(node), "version.fill",
-                catalog::FillOrder{record_, nodes, transfer.next()}, kFillTime);
+    calls.start(view->peer(node), "version.fill", catalog::FillOrder{record_, nodes, transfer.next()},
+                kFillTime);
   };
   for (const auto& [node, sources] : pulls) {
     Transfer& transfer = transfers[node] = {&sources};
@@ -271,7 +271,8 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
       const bool goes_on = take_reply(*answer, transfer);
       const std::size_t brought = transfer.tried + transfer.ahead - before;
       const Duration time = round.time_on(answer->peer.id);
-      slow_links_.note_pace(transfer.source, answer->peer.id, per_second(brought, time - std::exchange(transfer.time, time)), now);
+      slow_links_.note_pace(transfer.source, answer->peer.id,
+                            per_second(brought, time - std::exchange(transfer.time, time)), now);
       since_brisk += brought;
       if (since_brisk >= kUnseenExtents) {
         since_brisk = 0;
@@ -320,8 +321,9 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
   return gave_up;
 }
 
-// New copies serve no reads until their move has ended, so the oldest and the viewed wait for their last nodes. They
-// are safe at once, though, so a younger move gives its place to one that has work for the other nodes.
+// New copies serve no reads until their move has ended, so the oldest and the viewed wait for their last
+// nodes. They are safe at once, though, so a younger move gives its place to one that has work for the other
+// nodes.
 Time Filler::end_of_repair_turn(const TakerQueues::Round& round, Time now) const {
   if (viewed_ || round.is_senior()) return std::max(end_, now + kPatience);
   return round.leaves_most_idle() && others_wait_() != Waiting::none ? now : end_;
@@ -381,7 +383,8 @@ std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transf
     if (transfer.ended || time < kPatience) continue;
     const std::size_t at_most = std::min(transfer.total, transfer.done() + kUnseenExtents);
     const double at_best = per_second(at_most * std::max<std::size_t>(round.fills_on(node), 1), time);
-    const double usual = std::min(paces[paces.size() / 2], slow_links_.best_pace_beside(transfer.source, node, context_.runtime.now()));
+    const double usual = std::min(
+        paces[paces.size() / 2], slow_links_.best_pace_beside(transfer.source, node, context_.runtime.now()));
     if (at_best < kStragglerPace * usual && !blames_another(node)) return node;
   }
   return std::nullopt;

@@ -64,7 +64,7 @@ struct ScanState {
   NodeSet sheds_from;              // Another version's repair has asked it to make room on these nodes.
   std::vector<NodeId> strays;
   Time placed;                              // When the layout or the move last changed.
-  Time viewed_until;  // See Vitals::viewed.
+  Time viewed_until;                        // See Vitals::viewed.
   std::uint64_t serial = 0;                 // Its place in the order of audits.
   std::map<NodeId, std::uint32_t> missing;  // Extents that a node lacked at its last audit.
   std::map<NodeId, std::uint32_t> spares;   // Those that it had outside its share.

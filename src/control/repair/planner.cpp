@@ -103,7 +103,7 @@ bool Planner::plan_scan(const std::string& name, ScanState& scan, std::vector<Co
                     .id = scan.id,
                     .nodes = scan.holders,
                     .extents = scan.extents,
-.viewed = now_ < scan.viewed_until && scan.layout->copies() == 2});
+                    .viewed = now_ < scan.viewed_until && scan.layout->copies() == 2});
     return true;
   }
   const auto up = [&](const auto& spares) { return mirror_.node(spares.first).up; };

@@ -35,11 +35,13 @@ struct ControllerJob {
   std::uint64_t version = 0;        // For expire: its number.
   std::vector<NodeId> nodes{};      // For place: the version's holders.
   std::uint32_t extents = 0;        // For place.
-  bool viewed = false;  // For place: viewers are reading a version that has no copy to spare.
+  bool viewed = false;              // For place: viewers are reading a version that has no copy to spare.
   std::function<Waiting()> others_wait = [] { return Waiting::none; };  // For place.
 
   // Viewers cannot get round a slow holder of a last copy, so their scans are repaired before any others.
-  [[nodiscard]] double urgency() const { return viewed && danger >= kShortOfCopies ? danger * kGroupNodes : danger; }
+  [[nodiscard]] double urgency() const {
+    return viewed && danger >= kShortOfCopies ? danger * kGroupNodes : danger;
+  }
   // Jobs with the same key never run at once.
   [[nodiscard]] std::string key() const { return kind <= Kind::trim ? key::scan(subject) : subject; }
 };

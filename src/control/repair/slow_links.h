@@ -26,7 +26,7 @@ class SlowLinks {
   [[nodiscard]] bool all_slow(const Copies& copies, NodeId taker, ExtentId extent, Time now) const;
 
   std::mutex mutex_;
-  std::map<std::pair<NodeId, NodeId>, Time> slow_until_;  // By source and taker.
+  std::map<std::pair<NodeId, NodeId>, Time> slow_until_;               // By source and taker.
   std::map<NodeId, std::map<NodeId, std::pair<Time, double>>> paces_;  // The same, with when each was noted.
 };
 

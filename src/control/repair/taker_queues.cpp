@@ -122,8 +122,9 @@ void TakerQueues::Round::call_async(const wire::Peer& peer, const std::string& m
   std::unique_lock lock(state_->mutex);
   State::Taker& taker = state_->takers[peer.id];
   const NodeId source = sources_.contains(peer.id) ? sources_.at(peer.id) : kAnyNode;
-  State::Fill fill{number_, urgency_, extents_.at(peer.id) >= kLargeFill, source, peer, method,
-                        std::move(request), timeout, std::move(done)};
+  State::Fill fill{
+      number_, urgency_,       extents_.at(peer.id) >= kLargeFill, source, peer, method, std::move(request),
+      timeout, std::move(done)};
   const auto place = std::ranges::upper_bound(taker.waiting, fill.rank(), {}, &State::Fill::rank);
   taker.waiting.insert(place, std::move(fill));
   state_->send_what_fits(taker, std::move(lock));

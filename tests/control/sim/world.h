@@ -122,7 +122,7 @@ struct Machine {
   Duration clock_ahead{};    // From its next start.
   bool has_catalog = false;  // At its next start.
   std::uint64_t loss_stamp = 0;
-  std::vector<VersionId> viewed;  // What it says that viewers are reading.
+  std::vector<VersionId> viewed;         // What it says that viewers are reading.
   std::function<void()> on_full;         // See Store::on_full. Valid while it runs.
   std::shared_ptr<Incarnation> running;  // Null while it is down.
 };
