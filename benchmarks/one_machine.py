@@ -1,4 +1,4 @@
-"""Times calm viewing, cold reads, one viewer, a gateway, a rolling stop, ingests and growth on one machine, and prints a line for each.
+"""Times calm viewing, cold reads, one viewer, a gateway, capacity, a rolling stop, ingests and growth on one machine, and prints a line for each.
 
 python3 benchmarks/one_machine.py build/bin/microtome /dev/shm
 
@@ -39,9 +39,9 @@ class Trial:
     def generate(self, *words: object) -> None:
         self.run("bench", "generate", *words, "--seed", SEED, "--out", self.scenario)
 
-    def generate_tenth(self, viewers: int, seconds: int, scenario: str = "tenth") -> None:
+    def generate_tenth(self, viewers: int, seconds: int, scenario: str = "tenth", *words: object) -> None:
         sizes = ["small", "--viewers", 2] if self.small else [scenario, "--viewers", viewers]
-        self.generate(*sizes, "--racks", RACKS, "--nodes", 24, "--seconds", seconds)
+        self.generate(*sizes, "--racks", RACKS, "--nodes", 24, "--seconds", seconds, *words)
 
     def play(self, *words: object) -> None:
         self.run(
@@ -105,6 +105,18 @@ def busy(trial: Trial) -> str:
     return viewing(trial, 70)
 
 
+def capacity(trial: Trial) -> str:
+    """The highest rate whose p99 is under 200 ms, as viewers join in ten steps."""
+    ramp = "--variant", "ramp", "--gap-s", 4, "--peak-viewers", 4 if trial.small else 50
+    trial.generate_tenth(20, 50, "tenth", *ramp)
+    trial.play()
+    summary = trial.summary()
+    steps = " ".join(
+        f"{step['requests_per_s']:.0f}:{step['p99_ms'] or math.inf:.0f}" for step in summary["ramp"]
+    )
+    return f"{summary['capacity_per_s']:.0f} a second; rate:p99 {steps}; {trial.verdict()}"
+
+
 def stops(trial: Trial) -> str:
     trial.generate_tenth(viewers=30, seconds=19)
     file = trial.scenario / "scenario.json"
@@ -158,7 +170,8 @@ def growth(trial: Trial) -> str:
 
 def main() -> None:
     trials = {
-        measure.__name__: measure for measure in (calm, archive, alone, gateway, busy, stops, ingests, growth)
+        measure.__name__: measure
+        for measure in (calm, archive, alone, gateway, busy, capacity, stops, ingests, growth)
     }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=Path)
