@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The fifth promise: how far stalled clients, and clients behind a slow link, raise other viewers' p99.
+"""The fifth promise: how far stalled clients, clients behind a slow link and bulk readers raise other viewers' p99.
 
     PYTHONPATH=build/python unshare --net benchmarks/isolation.py build/bin/microtome DIR
 
@@ -14,6 +14,7 @@ import itertools
 import json
 import multiprocessing
 import os
+import random
 import shutil
 import signal
 import statistics
@@ -34,7 +35,8 @@ SMALL_PACKETS = f"""table ip packets {{
   }}
 }}"""
 CLIENTS = 2
-KINDS = "alone", "stalled", "slow link"
+BOX_SIDES = {"patches": 96, "large boxes": 384}
+KINDS = "alone", "stalled", "slow link", *BOX_SIDES
 Connect = Callable[[], microtome.Client]
 
 
@@ -53,6 +55,14 @@ def view(connect: Connect, requests: list[dict[str, Any]], slow: bool) -> None:
         threading.Thread(target=scrub, args=(requests[first::4],)).start()
 
 
+def read_boxes(connect: Connect, name: str, side: int) -> None:
+    """Reads random boxes, one after another."""
+    scan = connect().open(name)
+    while True:
+        corner = [random.randrange(max(1, length - side)) for length in scan.shape]
+        scan[tuple(slice(first, first + side) for first in corner)]
+
+
 def stall(pids: list[int], ended: threading.Event) -> None:
     """Lets the clients run for long enough to ask for more, once a second."""
     while not ended.is_set():
@@ -64,11 +74,15 @@ def stall(pids: list[int], ended: threading.Event) -> None:
 
 @contextlib.contextmanager
 def beside(kind: str, connect: Connect, trace: list[dict[str, Any]]) -> Iterator[None]:
+    def work(viewer: int) -> None:
+        requests = [each for each in trace if each["viewer"] == viewer]
+        if kind in BOX_SIDES:
+            read_boxes(connect, requests[0]["scan"], BOX_SIDES[kind])
+        else:
+            view(connect, requests, kind == "slow link")
+
     clients = [
-        multiprocessing.Process(
-            target=view, args=(connect, [each for each in trace if each["viewer"] == k], kind == "slow link")
-        )
-        for k in range(0 if kind == "alone" else CLIENTS)
+        multiprocessing.Process(target=work, args=(k,)) for k in range(0 if kind == "alone" else CLIENTS)
     ]
     for client in clients:
         client.start()

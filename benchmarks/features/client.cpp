@@ -28,6 +28,7 @@ Result<SliceRequest> request_of(const Json& plane) {
                  .v = plane.at("v").get<Vec3>(),
                  .size = size,
                  .level = plane.value("level", 0)};
+  if (plane.contains("interp")) spec.interp = plane.at("interp").get<std::string>();
   if (plane.contains("slab")) {
     spec.slab = plane.at("slab").get<std::string>();
     spec.samples = plane.at("samples").get<std::uint32_t>();

@@ -22,14 +22,14 @@ from typing import Any
 import microtome
 import numpy as np
 from real_scans import SIDE, images, volumes
-from ways import SCAN, CommandLine, Http
+from ways import SCAN, CommandLine, Cpp, Http
 
 # isort: split
 from conftest import Cluster
 
 TURNS = 3
 CUTS = 7
-COLUMNS = "CPU of nodes and client", "Python", "HTTP", "Command", "kB"
+COLUMNS = "CPU of nodes and client", "Python", "C++", "HTTP", "Command", "kB"
 
 
 def scans(client: microtome.Client, ct: Path) -> Iterator[tuple[str, Any]]:
@@ -61,12 +61,13 @@ def measure(folder: Path, ct: Path, wanted: str) -> dict[str, Any]:
     with ExitStack() as stack:
         stack.callback(shutil.rmtree, folder)
         stack.callback(cluster.down)
+        cluster.env.pop("MICROTOME_SPREAD_MB")  # The tests spread even small scans, unlike a user's cluster.
         cluster.up("--nodes", 6, "--cache-mb", 1024, "--tls")
         client = stack.enter_context(microtome.connect(folder))
         volume = next(volume for name, volume in scans(client, ct) if name == wanted)
         scan = client.ingest(SCAN, volume, metadata="drop")
         pids = [*map(cluster.pid, range(cluster.nodes)), os.getpid()]
-        ways: list[Any] = [Http(cluster, stack), CommandLine(cluster, stack)]
+        ways: list[Any] = [way(cluster, stack) for way in (Cpp, Http, CommandLine)]
 
         def counters() -> Any:
             sent = int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
