@@ -248,7 +248,6 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [Seeds past those that the tests run](runs/seeds-past-the-tests.md)
 - [The features of 0.8.0 beside the old ones](runs/new-features-beside-old-ones.md)
 - [Cubes, narrow scans, URLs, labels, DICOMweb and sign-on beside the old features](runs/cubes-urls-and-sign-on-beside-old-features.md)
-- [Cubes, narrow scans, URLs, labels, DICOMweb and sign-on beside the old features](runs/the-second-days-features-beside-old-ones.md)
 - [Marks, 3-D views, SUV and presenting beside the old features](runs/marks-and-views-beside-old-features.md)
 - [A review of the tests that 0.8.0 changed](runs/a-review-of-changed-tests.md)
 - [A check of cubes, and of the tests that changed with them](runs/a-check-of-cubes.md)

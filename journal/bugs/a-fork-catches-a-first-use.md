@@ -1,6 +1,6 @@
 # A child that was forked while its parent made its first client hung
 
-**Found by** the lead, a model, who listed the guard variables in the Python module to look for more of bug 41.
+**Found by** a model, which listed the guard variables in the Python module to look for more of bug 41.
 
 **How it showed.** One thread of a new program connected while the main thread forked. In 3 of 30 programs some children never got a slice.
 

@@ -1,6 +1,6 @@
 # A child that was forked while a thread started aborted in `free`
 
-**Found by** the lead, a model, who ran the program of `test_a_child_of_a_busy_program_connects_again` for 26,820 forks to check two other fixes.
+**Found by** a model, which ran the program of `test_a_child_of_a_busy_program_connects_again` for 26,820 forks to check two other fixes.
 
 **How it showed.** One child ended with "double free or corruption (!prev)". It left no core, so the cause below is inferred.
 
