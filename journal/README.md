@@ -165,6 +165,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Labels with names, and ids of 64 bits](labels.md)
 - [Storing marks](marks.md)
 - [Marks in the viewer](marks-in-the-viewer.md)
+- [Polling for marks](polling-for-marks.md)
 - [When an input is refused, and when it gets a doubt](refuse-or-doubt.md)
 - [A doubt never excuses a wrong scan](never-a-wrong-scan.md)
 - [Ordering slices by their names](slice-names.md)

@@ -21,7 +21,7 @@ import {
 import { Routes } from "./routes";
 
 const REFRESH_MS = 4000;
-const UNATTENDED_REFRESH_MS = 60_000; // A refresh costs the cluster about as much as opening a scan twice.
+const UNATTENDED_REFRESH_MS = 60_000; // A refresh costs a read of the catalog.
 
 const coordinatesOf = ({ oriented, unit }: Space): StoredMark["coordinates"] =>
   oriented ? "lps_mm" : unit === "mm" ? "scan_mm" : "voxels";
