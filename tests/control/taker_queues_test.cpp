@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <deque>
 
+#include "control/repair/slow_links.h"
 #include "sim/stage.h"
 
 namespace microtome::control {
@@ -15,8 +17,9 @@ using Urgency = TakerQueues::Urgency;
 class TakerQueuesTest : public testing::Test, wire::Rpc {
  protected:
   TakerQueues::Round& start(const std::string& name, const ExtentCounts& extents,
-                            Urgency urgency = Urgency::last_copies, NodeId source = kAnyNode) {
-    TakerQueues::Round& round = rounds.try_emplace(name, queues_, urgency, extents).first->second;
+                            Urgency urgency = Urgency::last_copies, NodeId source = kAnyNode,
+                            bool viewed = false) {
+    TakerQueues::Round& round = rounds.try_emplace(name, queues_, urgency, extents, viewed).first->second;
     for (const auto& [node, count] : extents) {
       round.expect(node, source);
       round.call_async({node}, name, {}, 1s, [](const auto&) {});
@@ -94,6 +97,13 @@ TEST_F(TakerQueuesTest, AnOlderRoundAsksAgainAheadOfYoungerOnes) {
   EXPECT_EQ(calls[0].at(7).first, "0 again");
 }
 
+TEST_F(TakerQueuesTest, AViewedScanGoesAheadOfOlderAndSmallerOnes) {
+  start_many(20, {{0, 10}});
+  EXPECT_TRUE(start("viewed", {{0, 1000}}, Urgency::last_copies, kAnyNode, true).is_senior());
+  answer_oldest(0);
+  EXPECT_EQ(calls[0].back().first, "viewed");
+}
+
 TEST_F(TakerQueuesTest, FillsFromOneSourceDoNotKeepOutThoseFromAnother) {
   for (int k = 0; k < 12; ++k) start(std::to_string(k), {{0, 1000}}, Urgency::last_copies, 1);
   start("other source", {{0, 1000}}, Urgency::last_copies, 2);
@@ -113,6 +123,18 @@ TEST_F(TakerQueuesTest, ARoundKnowsWhenMostOfItsNodesLackWork) {
   EXPECT_FALSE(round.leaves_most_idle());
   answer_oldest(1);
   EXPECT_TRUE(round.leaves_most_idle());
+}
+
+TEST(SlowLinks, KnowWhatASourceHasLatelyGivenOtherTakers) {
+  SlowLinks links;
+  const Time now = Clock::now();
+  links.note_pace(1, 2, 500, now);
+  EXPECT_TRUE(std::isinf(links.best_pace_beside(1, 2, now)));
+  links.note_pace(1, 3, 20, now + 5s);
+  links.note_pace(1, 4, 30, now + 5s);
+  EXPECT_EQ(links.best_pace_beside(1, 4, now + 6s), 500);
+  EXPECT_EQ(links.best_pace_beside(1, 4, now + 12s), 20);
+  EXPECT_TRUE(std::isinf(links.best_pace_beside(1, 4, now + 20s)));
 }
 
 // Node 1 takes its share of every scan, and is slow. The others must not wait for it.

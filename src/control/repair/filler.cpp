@@ -234,7 +234,7 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
   const auto view = context_.view.get();
   const Time start = context_.runtime.now();
   end_ = std::min(end_, start + kTurn);
-  TakerQueues::Round round(queues_, urgency, count_by_taker(pulls));
+  TakerQueues::Round round(queues_, urgency, count_by_taker(pulls), viewed_);
   const auto others_wait = [&] { return std::max(others_wait_(), round.others_wait()); };
   const Result<> whole =
       others_wait() == Waiting::for_a_first_turn ? slow_links_.put_off(copies, pulls, start) : Result<>();
@@ -325,7 +325,7 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
 // nodes. They are safe at once, though, so a younger move gives its place to one that has work for the other
 // nodes.
 Time Filler::end_of_repair_turn(const TakerQueues::Round& round, Time now) const {
-  if (viewed_ || round.is_senior()) return std::max(end_, now + kPatience);
+  if (round.is_senior()) return std::max(end_, now + kPatience);
   return round.leaves_most_idle() && others_wait_() != Waiting::none ? now : end_;
 }
 

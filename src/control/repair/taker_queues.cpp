@@ -13,6 +13,7 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
   struct Fill {
     std::uint64_t round = 0;
     Urgency urgency{};
+    bool viewed = false;
     bool large = false;
     NodeId source = kAnyNode;
     wire::Peer peer;
@@ -21,7 +22,7 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
     Duration timeout{};
     wire::Rpc::Done done;
 
-    [[nodiscard]] auto rank() const { return std::tuple(urgency, large, round); }
+    [[nodiscard]] auto rank() const { return std::tuple(urgency, !viewed, large, round); }
   };
   struct Sent {
     Urgency urgency{};
@@ -98,8 +99,12 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
 
 TakerQueues::TakerQueues(wire::Rpc& rpc, Runtime& runtime) : state_(std::make_shared<State>(rpc, runtime)) {}
 
-TakerQueues::Round::Round(TakerQueues& queues, Urgency urgency, ExtentCounts extents)
-    : state_(queues.state_), urgency_(urgency), extents_(std::move(extents)), number_(++state_->last_round) {
+TakerQueues::Round::Round(TakerQueues& queues, Urgency urgency, ExtentCounts extents, bool viewed)
+    : state_(queues.state_),
+      urgency_(urgency),
+      viewed_(viewed),
+      extents_(std::move(extents)),
+      number_(++state_->last_round) {
   const std::scoped_lock lock(state_->mutex);
   state_->rounds.insert(number_);
 }
@@ -122,9 +127,9 @@ void TakerQueues::Round::call_async(const wire::Peer& peer, const std::string& m
   std::unique_lock lock(state_->mutex);
   State::Taker& taker = state_->takers[peer.id];
   const NodeId source = sources_.contains(peer.id) ? sources_.at(peer.id) : kAnyNode;
-  State::Fill fill{
-      number_, urgency_,       extents_.at(peer.id) >= kLargeFill, source, peer, method, std::move(request),
-      timeout, std::move(done)};
+  const bool large = extents_.at(peer.id) >= kLargeFill;
+  State::Fill fill{number_, urgency_,           viewed_, large,          source, peer,
+                   method,  std::move(request), timeout, std::move(done)};
   const auto place = std::ranges::upper_bound(taker.waiting, fill.rank(), {}, &State::Fill::rank);
   taker.waiting.insert(place, std::move(fill));
   state_->send_what_fits(taker, std::move(lock));
@@ -170,7 +175,7 @@ Waiting TakerQueues::Round::others_wait() const {
 bool TakerQueues::Round::is_senior() const {
   const std::scoped_lock lock(state_->mutex);
   const auto& rounds = state_->rounds;
-  return 4 * std::distance(rounds.begin(), rounds.find(number_)) < std::ssize(rounds);
+  return viewed_ || 4 * std::distance(rounds.begin(), rounds.find(number_)) < std::ssize(rounds);
 }
 
 bool TakerQueues::Round::leaves_most_idle() const {

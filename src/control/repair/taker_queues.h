@@ -11,7 +11,8 @@
 namespace microtome::control {
 
 // A fill waits only for the node that it is for, so a slow node leaves no other idle. Each node serves the
-// oldest rounds first, since new copies serve no reads until their whole move has ended. Thread-safe.
+// viewed rounds first, then the small, and then the oldest, since new copies serve no reads until their whole
+// move has ended. Thread-safe.
 class TakerQueues {
   struct State;
 
@@ -28,7 +29,7 @@ class TakerQueues {
   // wait, and gives up the places of the others.
   class Round final : public wire::Rpc {
    public:
-    Round(TakerQueues& queues, Urgency urgency, ExtentCounts extents);
+    Round(TakerQueues& queues, Urgency urgency, ExtentCounts extents, bool viewed = false);
     ~Round() override;
     Round(const Round&) = delete;
     Round& operator=(const Round&) = delete;
@@ -47,7 +48,7 @@ class TakerQueues {
     [[nodiscard]] std::size_t fills_on(NodeId node) const;
     // Whether a fill of another round waits, and whether such a one is for last copies.
     [[nodiscard]] Waiting others_wait() const;
-    // Whether it is among the oldest quarter of the rounds.
+    // Whether it is viewed, or among the oldest quarter of the rounds.
     [[nodiscard]] bool is_senior() const;
     // Whether most of its nodes have done their part, and are short of work.
     [[nodiscard]] bool leaves_most_idle() const;
@@ -55,6 +56,7 @@ class TakerQueues {
    private:
     const std::shared_ptr<State> state_;
     const Urgency urgency_;
+    const bool viewed_;           // See ControllerJob.
     const ExtentCounts extents_;  // For each node.
     const std::uint64_t number_;
     std::map<NodeId, NodeId> sources_;
