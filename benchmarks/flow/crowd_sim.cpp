@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kFaultAfter = 1500ms;  // From the crowd's start.
 constexpr Duration kOnset = 5s;
+constexpr Duration kBetweenJumps = 3s;
 constexpr Duration kSample = 250ms;
 
 void inflict(SimSite& site, NodeId nodes, const std::string& fault) {
@@ -58,6 +59,23 @@ std::string costs(const SimSite& site, std::span<const SimSite::Totals> totals, 
       each(last.dealt - first.dealt), each(last.borrowed - first.borrowed));
 }
 
+// The means for the crowd's slowest tenth in the second after `at`, of those that were delivered.
+std::string slowest(const SimSite& site, Duration at) {
+  const double least_ms = std::min(site.wait_ms(0.9, true, at, at + 1s), to_ms(kTimely));
+  std::array<double, 5> sums{};
+  double count = 0;
+  for (const SimSite::Outcome& outcome : site.outcomes) {
+    if (!outcome.of_crowd || outcome.asked_at < at || outcome.asked_at >= at + 1s || outcome.error) continue;
+    if (to_ms(outcome.wait.value_or(0s)) < least_ms) continue;
+    const Phases& phases = outcome.phases;
+    const std::array parts{phases.half_ms, phases.ninety_ms, phases.last_ms, phases.most.disk_ms, phases.last.disk_ms};
+    std::ranges::transform(sums, parts, sums.begin(), std::plus());
+    ++count;
+  }
+  for (double& sum : sums) sum /= count;
+  return fmt::format("half {:.0f}, 90% {:.0f}, last {:.0f}; loans took {:.0f} at most nodes, {:.0f} at the last", sums[0], sums[1], sums[2], sums[3], sums[4]);
+}
+
 void simulate(const SiteOptions& options, const std::string& fault, bool by_time) {
   SimSite site(options);
   const Duration from = options.crowd_from;
@@ -73,6 +91,10 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
   for (Duration at = 0s; by_time && at < end; at += kSample) {
     fmt::print("{:.2f} s: crowd {}, rest {}; {}\n", to_ms(at) / 1000, waits(site, true, at, at + kSample),
                waits(site, false, at, at + kSample), costs(site, totals, at, at + kSample));
+  }
+  for (Duration at = from; at + 1s <= end; at += kBetweenJumps) {
+    fmt::print("the second from {:.2f} s: crowd {}, rest {}; {}\n", to_ms(at) / 1000, waits(site, true, at, at + 1s),
+               waits(site, false, at, at + 1s), slowest(site, at));
   }
   const Duration scored = fault.empty() ? from : from + kFaultAfter;
   const auto failed = std::ranges::count_if(site.outcomes, [](const SimSite::Outcome& outcome) {

@@ -85,7 +85,7 @@ Gather::Run* Gather::next_to_begin() {
   for (const Run* run : firsts) run->job->pacer->running = 0;
   for (const auto& [id, run] : active_) run->job->pacer->running = 0;
   for (const auto& [id, run] : active_) {
-    if (run->outcome || !(run->begun || run->planning)) continue;
+    if (run->outcome || !(run->begun || run->planning) || run->job->borrows) continue;
     const bool background = run->job->order.background;
     ++all.jobs;
     if (!background) ++viewed.jobs;
@@ -129,6 +129,7 @@ Gather::Run* Gather::next_to_begin() {
 
 // In extents.
 std::size_t Gather::room_for(const Job& job) const {
+  if (job.borrows) return SIZE_MAX;
   const std::size_t each = std::max(job.answer_cost, 1UZ);
   const std::size_t shared = window_open_ ? window_.room(each) : 0;
   if (!job.order.background) return std::max(shared, window_.reserve(each, background_window_));

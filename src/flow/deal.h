@@ -1,14 +1,14 @@
 // Which node cuts each extent of a hot version, and how the extent gets there. The cluster is laid out as a
 // table, whose rows are teams. An extent's lot gives its column, whatever the plane, and a client asks one
 // node of each column. One of those nodes, the relay, borrows the extent from a holder and lends it on. So a
-// holder lends once, however many teams there are. journal/a-fixed-deal.md has the measurements.
+// holder lends once, however many teams there are. A slow machine has less of each of these roles, or none.
+// journal/a-fixed-deal.md and journal/crowds-and-slow-machines.md have the measurements.
 #pragma once
 
 #include <span>
 #include <vector>
 
 #include "flow/peers.h"
-#include "flow/token.h"
 
 namespace microtome::flow {
 
@@ -19,22 +19,18 @@ inline constexpr std::size_t kFewMembers = 8;
 // column of a small job is made of whole columns of a large one.
 std::size_t count_teams(std::size_t members, std::size_t extents = SIZE_MAX);
 
-// The nodes from which `node` borrows in a deal of a large job: its column, and its team.
-std::vector<NodeId> usual_lenders(std::span<const NodeId> members, NodeId node);
-
-// The index of the holder that lends the extent. Where copies are `striped`, the first holder has six times
-// as much of a cube as any other, so it lends less of it.
-Place lender_of(std::uint32_t lot, const Holders& holders, bool striped);
+// The node that stands in for a slow relay: another of its column, and the same for all who ask.
+NodeId deputy_of(std::span<const NodeId> members, NodeId relay, ExtentId extent);
 
 class Deal {
  public:
   // The members are in rising order. `team` is any number of the client's, and all clients have one `salt`.
   Deal(Peers& peers, std::span<const NodeId> members, std::size_t teams, std::uint64_t team,
-       std::uint64_t salt);
+       std::uint64_t salt, Time now);
 
   // The node that cuts the extent for this job. None if its whole column is unwell.
-  [[nodiscard]] Peer* node_for(std::uint32_t lot) const { return chosen_[column_of(lot)]; }
-  [[nodiscard]] NodeId relay_for(std::uint32_t lot, NodeId lender) const;
+  [[nodiscard]] Peer* node_for(std::uint32_t lot) const;
+  [[nodiscard]] NodeId relay_for(std::uint32_t lot) const;
 
  private:
   [[nodiscard]] std::size_t column_of(std::uint32_t lot) const {
@@ -45,6 +41,7 @@ class Deal {
   std::size_t teams_;
   std::uint32_t salt_;
   std::vector<Peer*> chosen_;  // For each column.
+  std::vector<float> kept_;  // Likewise: the part of its lots that the team's own node there keeps.
 };
 
 }  // namespace microtome::flow

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "flow/lending.h"
 #include "flow/sim_site.h"
 
 namespace microtome::flow {

@@ -8,6 +8,7 @@
 #include "flow/lag.h"
 #include "geometry/piece.h"
 #include "node/popularity.h"
+#include "node/rounds.h"
 #include "node/tile_session.h"
 #include "ops/lattice.h"
 #include "ops/loan.h"
@@ -27,6 +28,7 @@ constexpr Duration kCodingTime = 25us;  // To code or decode a blob.
 constexpr std::size_t kBlobBytes = 30'000;
 constexpr Duration kDiskLatency = 200us;
 constexpr std::size_t kSocketBytes = 512 * kKiB;
+constexpr double kAcquainted = 0.6;  // The part of the nodes that a viewer has lately heard from. A guess.
 
 // The parameters of a slice.
 struct Tile {
@@ -178,6 +180,10 @@ struct SimSite::Node : node::Extents {
   }
 
   std::uint32_t count_ask(const node::Demand& demand, std::span<const ExtentId> extents, Time now) override {
+    if (const auto next = rounds.next(members, id, site.now_); next && site.options_.nodes_connected) {
+      loans.gather.greet(*next, site.now_);
+      loans.pump();
+    }
     return popularity.count(demand.version, extents, demand.client, now, demand.lenders != nullptr);
   }
   void get(const node::Demand& demand, std::span<const ExtentId> extents,
@@ -218,8 +224,7 @@ struct SimSite::Node : node::Extents {
         const Time read_at = disks.at(mix64(extent + id) % disks.size()).take(current->clock, reading);
         end_load(read_at + kDiskLatency, *current, cached, extent, demand.version);
       } else if (demand.may_borrow) {
-        NodeId& relay = lenders.of.emplace(extent, demand.lenders->of.at(extent)).first->second.relay;
-        if (relay == id) relay = kAnyNode;
+        lenders.of.emplace(extent, demand.lenders->of.at(extent).from(id, members, extent));
       } else {
         site.totals.declined += found != nullptr ? 1 : 0;
         end_load(current->clock, *current, cached, extent, std::nullopt);
@@ -240,7 +245,6 @@ struct SimSite::Node : node::Extents {
           end_load(site.now_, thread, cached, extent, ByteReader(blob).get<VersionId>());
         });
     job->deadline = {site.now_};
-    job->pacer = loans.pacer;
     loans.gather.start(std::move(job));
     loans.pump();
   }
@@ -316,7 +320,8 @@ struct SimSite::Node : node::Extents {
   Thread* current = nullptr;
   Session* session = nullptr;  // The one that takes its turn.
   Caller loans;
-  const std::vector<NodeId> connected = usual_lenders(site.members(), id);
+  const std::vector<NodeId> members = site.members();
+  node::Rounds rounds;
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {"cubes", [](ByteView parameters) { return running->piece_leaf(parameters); }},
@@ -340,9 +345,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
         thread(to.threads[site.random_.below(to.threads.size())]),
         session(std::make_shared<node::TileSession>(*this, wire::Principal{}, to, to.operations)) {
     if (caller.node == nullptr && site.options_.viewers_connected) return;
-    if (caller.node != nullptr && site.options_.nodes_connected &&
-        std::ranges::binary_search(caller.node->connected, node.id))
-      return;
+    if (caller.node != nullptr && site.options_.nodes_connected) return;
     site.totals.handshakes += caller.node != nullptr ? 1 : 0;
     // Key exchanges run on two threads, which get a third of their time while the node is busy cutting.
     const Duration work = site.options_.handshake;
@@ -370,7 +373,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
           site.totals.pings += kind == Kind::ping ? 1 : 0;
           if (kind == Kind::ping)
             return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(),
-                                   .mean_lag_percent = mean_lag_percent()}
+                                   .mean_lag_percent = mean_lag_percent(), .stolen_percent = stolen_percent()}
                             .frame()
                             .view());
           MT_CHECK(session->on_frame(kind, body));
@@ -436,6 +439,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
   [[nodiscard]] Time now() const override { return std::max(thread.clock, site.now_); }
   [[nodiscard]] double load() const override { return thread.load; }
   [[nodiscard]] Duration unread_for() const override { return now() - came_at; }
+  [[nodiscard]] std::uint8_t stolen_percent() const override { return node.outbound.pauses.told_percent(); }
   void on_lag(std::uint8_t percent) override { node.mean_lag.add(percent, now()); }
   [[nodiscard]] std::uint8_t mean_lag_percent() const override { return node.mean_lag.percent(now()); }
 
@@ -577,6 +581,7 @@ class SimSite::SliceJob : public ops::VersionJob {
     Outcome& outcome = site_.outcomes[line_];
     outcome.wait = site_.now_ - deadline.asked_at;
     outcome.nodes = stats.nodes;
+    outcome.phases = stats.phases;
     if (!result) outcome.error = result.error();
   }
 
@@ -617,6 +622,23 @@ SimSite::SimSite(const SiteOptions& options)
   for (NodeId id = 0; id < options.nodes; ++id) nodes_.push_back(std::make_unique<Node>(*this, id));
   for (std::uint32_t k = 0; k < options.viewers; ++k) viewers_.push_back(std::make_unique<Viewer>(*this));
   make_trace();
+  if (options.slow_machines > 0) make_acquainted();
+}
+
+// Before the run, the nodes have made their rounds, and each viewer has heard from some of them.
+void SimSite::make_acquainted() {
+  for (const auto& other : nodes_) {
+    const Bytes pong = wire::Pong{.stolen_percent = other->outbound.pauses.told_percent()}.frame();
+    const auto tell = [&](Caller& caller) {
+      each_frame(pong.view(), [&](Kind kind, ByteView body) { MT_CHECK(caller.gather.on_frame(other->id, kind, body, now_)); });
+    };
+    for (const auto& node : nodes_) {
+      if (options_.nodes_connected && node != other) tell(node->loans);
+    }
+    for (const auto& viewer : viewers_) {
+      if (hosts_.chance(kAcquainted)) tell(viewer->caller);
+    }
+  }
 }
 
 SimSite::~SimSite() = default;

@@ -25,7 +25,7 @@ struct SiteOptions {
   double disk_bytes_per_s = 150e6;  // Each of a node's eight.
   Duration handshake = 3ms;         // At each end.
   bool viewers_connected = true;
-  bool nodes_connected = false;  // To their usual lenders, as they are after some seconds of viewers.
+  bool nodes_connected = false;  // To one another, as they are after some seconds of viewers.
   std::uint32_t width = 2560;    // Of a slice, whose height is four fifths of that.
   // If not 0, so many nodes share each link, which is a tunnel: it is as busy receiving a loan as sending
   // one.
@@ -70,6 +70,7 @@ class SimSite {
     std::optional<Duration> wait;
     std::optional<Error> error;
     std::uint32_t nodes = 0;
+    Phases phases;
   };
   // Of all nodes, so far.
   struct Totals {
@@ -131,6 +132,7 @@ class SimSite {
   };
 
   void make_trace();
+  void make_acquainted();
   [[nodiscard]] SimHost draw_host(SimHost::Theft theft);
   [[nodiscard]] std::vector<NodeId> members() const;
   [[nodiscard]] bool in_crowd(std::uint32_t viewer) const;
