@@ -68,12 +68,15 @@ std::string slowest(const SimSite& site, Duration at) {
     if (!outcome.of_crowd || outcome.asked_at < at || outcome.asked_at >= at + 1s || outcome.error) continue;
     if (to_ms(outcome.wait.value_or(0s)) < least_ms) continue;
     const Phases& phases = outcome.phases;
-    const std::array parts{phases.half_ms, phases.ninety_ms, phases.last_ms, phases.most.disk_ms, phases.last.disk_ms};
+    const std::array parts{phases.half_ms, phases.ninety_ms, phases.last_ms, phases.most.disk_ms,
+                           phases.last.disk_ms};
     std::ranges::transform(sums, parts, sums.begin(), std::plus());
     ++count;
   }
   for (double& sum : sums) sum /= count;
-  return fmt::format("half {:.0f}, 90% {:.0f}, last {:.0f}; loans took {:.0f} at most nodes, {:.0f} at the last", sums[0], sums[1], sums[2], sums[3], sums[4]);
+  return fmt::format(
+      "half {:.0f}, 90% {:.0f}, last {:.0f}; loans took {:.0f} at most nodes, {:.0f} at the last", sums[0],
+      sums[1], sums[2], sums[3], sums[4]);
 }
 
 void simulate(const SiteOptions& options, const std::string& fault, bool by_time) {
@@ -93,8 +96,8 @@ void simulate(const SiteOptions& options, const std::string& fault, bool by_time
                waits(site, false, at, at + kSample), costs(site, totals, at, at + kSample));
   }
   for (Duration at = from; at + 1s <= end; at += kBetweenJumps) {
-    fmt::print("the second from {:.2f} s: crowd {}, rest {}; {}\n", to_ms(at) / 1000, waits(site, true, at, at + 1s),
-               waits(site, false, at, at + 1s), slowest(site, at));
+    fmt::print("the second from {:.2f} s: crowd {}, rest {}; {}\n", to_ms(at) / 1000,
+               waits(site, true, at, at + 1s), waits(site, false, at, at + 1s), slowest(site, at));
   }
   const Duration scored = fault.empty() ? from : from + kFaultAfter;
   const auto failed = std::ranges::count_if(site.outcomes, [](const SimSite::Outcome& outcome) {

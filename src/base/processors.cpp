@@ -26,7 +26,8 @@ std::optional<ProcessorTicks> ProcessorTicks::read() {
 std::uint8_t StolenMeter::add(const ProcessorTicks& ticks) {
   if (const auto last = std::exchange(last_, ticks); last && ticks.all > last->all) {
     const double part = std::clamp(
-        static_cast<double>(ticks.stolen - last->stolen) / static_cast<double>(ticks.all - last->all), 0.0, 1.0);
+        static_cast<double>(ticks.stolen - last->stolen) / static_cast<double>(ticks.all - last->all), 0.0,
+        1.0);
     part_ = std::midpoint(part_.value_or(part), part);
   }
   return static_cast<std::uint8_t>(std::lround(100 * part_.value_or(0)));

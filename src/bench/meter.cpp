@@ -1,10 +1,10 @@
 #include "bench/meter.h"
 
-#include "base/processors.h"
 #include <algorithm>
 #include <fstream>
 #include <future>
 #include <numeric>
+#include "base/processors.h"
 
 namespace microtome::bench {
 namespace {

@@ -78,6 +78,8 @@ Peer* Deal::node_for(std::uint32_t lot) const {
   return chosen_[column];
 }
 
-NodeId Deal::relay_for(std::uint32_t lot) const { return members_[(column_of(lot) * teams_) + (mix64(~lot) % teams_)]; }
+NodeId Deal::relay_for(std::uint32_t lot) const {
+  return members_[(column_of(lot) * teams_) + (mix64(~lot) % teams_)];
+}
 
 }  // namespace microtome::flow

@@ -41,7 +41,7 @@ class Deal {
   std::size_t teams_;
   std::uint32_t salt_;
   std::vector<Peer*> chosen_;  // For each column.
-  std::vector<float> kept_;  // Likewise: the part of its lots that the team's own node there keeps.
+  std::vector<float> kept_;    // Likewise: the part of its lots that the team's own node there keeps.
 };
 
 }  // namespace microtome::flow

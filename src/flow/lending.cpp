@@ -33,7 +33,8 @@ Lending::Lending(Peers& peers, std::span<const Token> tokens, bool striped) : st
       for (const NodeId node : holders) lenders_[node].extents += extents * lenders_[node].odds / all;
     }
     for (auto& [node, lender] : lenders_)
-      lender.odds *= std::max(peers.capacity(peers[node]), kLeastCapacity) / (std::exchange(lender.extents, 0) + 1);
+      lender.odds *=
+          std::max(peers.capacity(peers[node]), kLeastCapacity) / (std::exchange(lender.extents, 0) + 1);
   }
 }
 
@@ -46,7 +47,8 @@ Place Lending::lender_of(std::uint32_t lot, const Holders& holders) const {
     sums.at(place) = all += found->second.odds;
   }
   const float drawn = all * static_cast<float>(mix64(lot) % kDraws) / kDraws;
-  return std::ranges::count_if(std::span(sums).first(holders.size() - 1), [&](float sum) { return sum <= drawn; });
+  return std::ranges::count_if(std::span(sums).first(holders.size() - 1),
+                               [&](float sum) { return sum <= drawn; });
 }
 
 }  // namespace microtome::flow

@@ -55,9 +55,9 @@ struct Peer {
   Duration cut_at{};                       // On the listening clock: when it last lost weight.
   bool slow_disks = false;                 // They have cost it weight, which it has yet to regain.
   std::optional<std::uint8_t> stolen_percent;  // Of its machine's time, as it last said.
-  float load = 0;                          // The busy part of its time, as it last said.
-  double disk_wait_ms = 0;                 // The longest that its disks have lately kept an ask. It fades.
-  double queue_ms = 0;                     // The same for its thread's other work.
+  float load = 0;                              // The busy part of its time, as it last said.
+  double disk_wait_ms = 0;  // The longest that its disks have lately kept an ask. It fades.
+  double queue_ms = 0;      // The same for its thread's other work.
   wire::Revision revision = 0;
 
   Time first_probed_at;
@@ -208,7 +208,7 @@ class Peers {
   Time backlogged_at_;  // Some node's bytes were long on their way, so a silent one's may be too.
   double total_load_ = 0;
   int total_stolen_percent_ = 0;
-  int told_stolen_ = 0;  // The nodes that count in that.
+  int told_stolen_ = 0;                 // The nodes that count in that.
   Duration usual_wait_ = kSilence / 8;  // A guess that is safe for a new client's handshakes.
   Duration usual_transit_ = usual_wait_;
 };

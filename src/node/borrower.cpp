@@ -31,25 +31,26 @@ struct Arrived {
 // The cache decodes a blob on that thread, and then wakes each of a crowd's sessions. So it is given at once
 // all that have come.
 ops::LoanJob::OnBlob finisher(Done done, wire::Loop& loop) {
-  return [done = std::move(done), &loop, arrived = std::make_shared<Arrived>()](ExtentId extent, ByteView blob) {
-    Bytes copy;
-    std::fill_n(copy.spare(blob.size() + kBlobPadding) + blob.size(), kBlobPadding, std::byte{});
-    copy.append(blob);
-    meters().extents += blob.empty() ? 0 : 1;
-    const std::scoped_lock lock(arrived->mutex);
-    arrived->blobs.emplace_back(extent, std::move(copy));
-    if (arrived->blobs.size() > 1) return;
-    loop.post([done, arrived] {
-      std::unique_lock own(arrived->mutex);
-      const auto blobs = std::exchange(arrived->blobs, {});
-      own.unlock();
-      std::vector<store::Found> found;
-      found.reserve(blobs.size());
-      for (const auto& [id, bytes] : blobs)
-        found.push_back({id, bytes.empty() ? store::Outcome::late : store::Outcome::ok, bytes.view()});
-      done(found);
-    });
-  };
+  return
+      [done = std::move(done), &loop, arrived = std::make_shared<Arrived>()](ExtentId extent, ByteView blob) {
+        Bytes copy;
+        std::fill_n(copy.spare(blob.size() + kBlobPadding) + blob.size(), kBlobPadding, std::byte{});
+        copy.append(blob);
+        meters().extents += blob.empty() ? 0 : 1;
+        const std::scoped_lock lock(arrived->mutex);
+        arrived->blobs.emplace_back(extent, std::move(copy));
+        if (arrived->blobs.size() > 1) return;
+        loop.post([done, arrived] {
+          std::unique_lock own(arrived->mutex);
+          const auto blobs = std::exchange(arrived->blobs, {});
+          own.unlock();
+          std::vector<store::Found> found;
+          found.reserve(blobs.size());
+          for (const auto& [id, bytes] : blobs)
+            found.push_back({id, bytes.empty() ? store::Outcome::late : store::Outcome::ok, bytes.view()});
+          done(found);
+        });
+      };
 }
 
 }  // namespace

@@ -225,10 +225,12 @@ void ExtentCache::on_read(Key key, std::span<const store::Found> found) {
   lock.unlock();
   // A crowd has many askers of each extent, and a delivery to another thread costs a wake-up.
   if (owed.size() > arrivals.size())
-    std::ranges::sort(owed, {}, [](const auto& entry) { return std::pair(entry.first.get(), entry.second.extent.id); });
+    std::ranges::sort(owed, {},
+                      [](const auto& entry) { return std::pair(entry.first.get(), entry.second.extent.id); });
   for (auto next = owed.begin(); next != owed.end();) {
     const AskerPtr& asker = next->first;
-    for (arrivals.clear(); next != owed.end() && next->first == asker; ++next) arrivals.push_back(next->second);
+    for (arrivals.clear(); next != owed.end() && next->first == asker; ++next)
+      arrivals.push_back(next->second);
     asker->reader.deliver(asker->demand, arrivals);
   }
 }

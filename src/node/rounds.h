@@ -15,7 +15,8 @@ class Rounds {
   // The node to greet now, if any. The members are in rising order.
   std::optional<NodeId> next(std::span<const NodeId> members, NodeId self, Time now) {
     if (now < due_at_) return std::nullopt;
-    due_at_ = now + std::clamp(kRound / std::max<Duration::rep>(std::ssize(members), 1), kLeastPause, kLongestPause);
+    due_at_ = now + std::clamp(kRound / std::max<Duration::rep>(std::ssize(members), 1), kLeastPause,
+                               kLongestPause);
     if (members.size() <= flow::kFewMembers) return std::nullopt;
     const std::size_t own = std::ranges::lower_bound(members, self) - members.begin();
     const NodeId node = members[(own + ++greeted_) % members.size()];

@@ -79,7 +79,7 @@ LoanJob::LoanJob(Terms terms, Lenders lenders, OnBlob on_blob)
   parameters.put(terms.type);
   order = {kName, std::string(text_of(parameters.view())), std::move(lenders.scan), lenders.nonce};
   answer_cost = geometry::extent_bytes(terms.type);
-  salvages = true;                          // So no other node than the holders is searched.
+  salvages = true;  // So no other node than the holders is searched.
   borrows = true;
   pacer = std::make_shared<flow::Pacer>();  // A loan relieves a busy holder, so it must not rest for one.
   std::set<NodeId> nodes;

@@ -151,7 +151,10 @@ class SocketGuest final : public Guest,
     return pong(ByteReader(ping).get<std::uint32_t>(), false).frame();
   }
   [[nodiscard]] Pong pong(std::uint32_t number, bool rushed) const {
-    return {.number = number, .rushed = rushed, .mean_lag_percent = shared_.mean_lag_percent(), .stolen_percent = stolen_percent(Clock::now())};
+    return {.number = number,
+            .rushed = rushed,
+            .mean_lag_percent = shared_.mean_lag_percent(),
+            .stolen_percent = stolen_percent(Clock::now())};
   }
 
   Result<> greet(Kind kind, ByteView body) {
@@ -170,8 +173,7 @@ class SocketGuest final : public Guest,
     } else {
       admit(MT_TRY(authenticate({hello.token})), hello.token);
     }
-    send(pong(0, in_rush()).frame(
-        hello.tests_path ? Hello::kPathTestBytes : 0));
+    send(pong(0, in_rush()).frame(hello.tests_path ? Hello::kPathTestBytes : 0));
     return {};
   }
 

@@ -20,7 +20,9 @@ class Dealing : public testing::Test, Port {
     members_.clear();
     for (NodeId node = 0; node < count; ++node) members_.push_back(5 + (3 * node));
   }
-  Deal deal_of(std::uint64_t client) { return {peers_, members_, count_teams(members_.size()), client, 77, now_}; }
+  Deal deal_of(std::uint64_t client) {
+    return {peers_, members_, count_teams(members_.size()), client, 77, now_};
+  }
   void steal(NodeId node, std::uint8_t percent) {
     peers_.on_heard(peers_[node], now_);
     peers_.on_stolen(peers_[node], percent);
@@ -70,7 +72,8 @@ TEST_F(Dealing, AllAgreeOnARelayAndItsDeputyAndNoNodesWaitForEachOther) {
       EXPECT_EQ(way_from(named.relay).deputy, kAnyNode);
       const NodeId deputy = deputy_of(members_, named.relay, draw);
       std::set<NodeId> column;
-      for (std::size_t team = 0; team < count_teams(count); ++team) column.insert(deal_of(team).node_for(lot)->id);
+      for (std::size_t team = 0; team < count_teams(count); ++team)
+        column.insert(deal_of(team).node_for(lot)->id);
       EXPECT_EQ(column.erase(named.relay), 1);
       EXPECT_TRUE(column.empty() ? deputy == kAnyNode : column.contains(deputy));
       for (const NodeId node : column) {

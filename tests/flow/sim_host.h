@@ -47,9 +47,9 @@ class SimHost {
   std::pair<Duration, Duration> draw(bench::Random& random, Duration age) {
     const bool shifts = theft_.most > 0;
     for (; shifts && age >= (seconds_ + 1) * 1s; ++seconds_) {
- told_ = std::midpoint(told_.value_or(stolen_), stolen_);
- wander(kMemory);
-}
+      told_ = std::midpoint(told_.value_or(stolen_), stolen_);
+      wander(kMemory);
+    }
     const auto times = [&](double factor) {
       return std::chrono::duration_cast<Duration>((shifts ? kLeastPause : median_) * factor);
     };

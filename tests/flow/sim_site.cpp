@@ -373,7 +373,8 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
           site.totals.pings += kind == Kind::ping ? 1 : 0;
           if (kind == Kind::ping)
             return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(),
-                                   .mean_lag_percent = mean_lag_percent(), .stolen_percent = stolen_percent()}
+                                   .mean_lag_percent = mean_lag_percent(),
+                                   .stolen_percent = stolen_percent()}
                             .frame()
                             .view());
           MT_CHECK(session->on_frame(kind, body));
@@ -630,7 +631,9 @@ void SimSite::make_acquainted() {
   for (const auto& other : nodes_) {
     const Bytes pong = wire::Pong{.stolen_percent = other->outbound.pauses.told_percent()}.frame();
     const auto tell = [&](Caller& caller) {
-      each_frame(pong.view(), [&](Kind kind, ByteView body) { MT_CHECK(caller.gather.on_frame(other->id, kind, body, now_)); });
+      each_frame(pong.view(), [&](Kind kind, ByteView body) {
+        MT_CHECK(caller.gather.on_frame(other->id, kind, body, now_));
+      });
     };
     for (const auto& node : nodes_) {
       if (options_.nodes_connected && node != other) tell(node->loans);
