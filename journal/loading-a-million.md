@@ -1,6 +1,6 @@
 # A new controller's load of a million scans
 
-A controller reads every entry before it plans a repair, or answers a search or `status`. **That is faster now, but still takes over a minute.**
+A controller reads every entry before it plans a repair, or answers a search or `status`. That once took minutes. **On 32 cores a search is now [answered 7 s after the election](#parts-that-are-joined).**
 
 A million **planted** entries, as in [a million scans](a-million-scans.md), were in three voters of four nodes with TLS. All shared three cores of a machine at a load of 13 to 127,
 so the times are rough, and the CPU is the better guide. Each figure is one run.
@@ -41,7 +41,7 @@ Each page now gets an index of its own, which is spliced in. There are eight thr
 | The load of a million planted entries, s | 23.9, 26.0, 26.2 | 14.5, 14.2, 11.4 |
 | From `up` until a node with 100,000 tiny versions and their commit records serves, s. Its disks are in memory | 2.3, 2.3, 2.4 | 2.2, 2.1, 2.0 |
 
-**The aim of an answer within 10 s is missed**, and the load is only its first part. The same profile showed what follows it, and these changes were not timed at a million.
+That missed the aim of an answer within 10 s, and the load is only its first part. The same profile showed what follows it, and these changes were not timed at a million.
 
 | After the load | Now |
 |---|---|
@@ -51,3 +51,28 @@ Each page now gets an index of its own, which is spliced in. There are eight thr
 | The controller names every version to every node, which is 240 million for a large cluster | Unchanged. It needs a list of versions for each node |
 
 We designed a standby again, which would catch up by etcd's revisions, and did not build it. It would spare only the load, and `status` needs the comparison and the audit too.
+
+## Parts that are joined
+
+A profile of 300,000 planted entries on four cores gave 69 µs of the controller's CPU for each. **8 of them were still under the mirror's lock**, which alone makes 8 s at a million, however many cores there are.
+They went to six searches of the sorted map of subjects, the hashes of the name and the version, and the first touch of new memory. Another 3 µs freed old placements under the lock of their shared cache, which a load only flushes.
+
+Each thread now applies 64 entries to a small mirror of its own, with placements of its own. Under the lock, the containers' nodes are only moved across, each next to the one before. If the whole already has
+one of those subjects, as after a load that failed, the entries are applied one by one as before.
+
+| | Under the lock, µs an entry |
+|---|---|
+| Before | 8.2 |
+| Joined, with the hash tables' own `merge` | 7.0. It rehashed the whole table again and again |
+| Joined, with their nodes inserted one by one | 2.3 |
+
+More threads then help. These are single runs at a million, on a quiet machine of 32 cores. The search is for a UID that no scan has, and is timed from the election.
+
+| Threads | The load, s | The search's answer, s |
+|---|---|---|
+| 8 | 9.8 | 11.4 |
+| **16**, which is kept | 5.7 | 7.0 |
+| 32 | 6.5 | 8.4 |
+
+**The aim is met only where the controller has the cores.** An entry still costs it about 50 µs, half of that in JSON, and etcd takes its share. Four cores that also ran all the voters loaded 300,000 in 5.0 s, where they had taken 5.8.
+`status` waits for the comparison with the commit records too, and was not timed at a million.

@@ -1,6 +1,7 @@
 // The controller's bookkeeping for more scans than it can look at in one go.
 #include <gtest/gtest.h>
 
+#include "control/repair/mirror_join.h"
 #include "control/repair/planner.h"
 
 namespace microtome::control {
@@ -93,6 +94,54 @@ TEST(Mirror, FindsVersionsByTheirIdsThroughRemovalsAndTwins) {
   EXPECT_TRUE(mirror.storing(record.id()).empty());
   EXPECT_EQ(mirror.subject_of(record.id()), "a");
   EXPECT_EQ(mirror.rank_of(name_hash("a")), entry.commit.rank());
+}
+
+// Current, removed, ended and moving versions, of which the last is a twin of the first.
+std::vector<ScanEntry> varied_scans() {
+  std::vector<ScanEntry> entries;
+  for (int k = 10; k < 50; ++k) {
+    ScanEntry& entry = entries.emplace_back(small_scan(fmt::format("scan-{}", k)));
+    const catalog::ScanRecord record = entry.commit.record.value();
+    if (k % 3 == 0) entry.target = catalog::founded_on({{0}, {1}, {NodeId(3 + (k % 2))}});
+    if (k % 4 == 0) entry.commit.deleted = {{small_scan(record.info.name, 2).commit.record.value()}};
+    if (k % 5 == 1) entry.commit.end(record.id() + 1, 0);
+    if (k % 7 == 0) entry.commit.record.reset();
+  }
+  ScanEntry& twin = entries.emplace_back(ScanEntry(entries.front()));
+  twin.commit.name = "twin";
+  twin.commit.record.value().rename("twin");
+  return entries;
+}
+
+TEST(Mirror, ThatIsJoinedFromPartsInAnyOrderIsAsIfItHadEachEntry) {
+  const std::vector<ScanEntry> entries = varied_scans();
+  Mirror plain;
+  Mirror joined;
+  for (const std::size_t first : {20, 0, 40, 30, 10}) {
+    Mirror part;
+    for (std::size_t k = first; k < std::min(first + 10, entries.size()); ++k) {
+      for (Mirror* mirror : {&plain, &part}) mirror->apply_unindexed(entries[k], {}, nullptr);
+    }
+    ASSERT_TRUE(join(joined, part));
+  }
+  const auto facts = [](const Mirror& mirror) {
+    const Totals& totals = mirror.totals;
+    return std::tuple(mirror.stored_by, mirror.ended_by, mirror.ranks_by_hash, mirror.twins, mirror.by_serial,
+                      mirror.last_serial, mirror.attention, mirror.scans.size(), mirror.deletions.size(),
+                      totals.scans, totals.deleted_versions, totals.extents, totals.holders, totals.replicas,
+                      totals.layouts.size(), totals.targets.size());
+  };
+  EXPECT_EQ(joined.twins.size(), 1U);
+  EXPECT_TRUE(facts(joined) == facts(plain));
+  for (const auto& [subject, scan] : plain.scans) EXPECT_EQ(joined.scan(subject).serial, scan.serial);
+
+  // An entry that comes again is no news, so its layout was shared with the whole.
+  for (const ScanEntry& entry : entries) joined.apply_unindexed(entry, {}, nullptr);
+  EXPECT_TRUE(facts(joined) == facts(plain));
+  Mirror again;
+  again.apply_unindexed(entries[7], {}, nullptr);
+  EXPECT_FALSE(join(joined, again));
+  EXPECT_TRUE(facts(joined) == facts(plain));
 }
 
 }  // namespace

@@ -8,8 +8,8 @@
 namespace microtome::control {
 namespace {
 
-constexpr std::size_t kThreads = 8;
-constexpr int kPageAttempts = 3;  // One slow answer among thousands must not waste all the others.
+constexpr std::size_t kThreads = 16;  // See journal/loading-a-million.md.
+constexpr int kPageAttempts = 3;      // One slow answer among thousands must not waste all the others.
 constexpr Duration kIdlePoll = 2ms;
 
 class ParallelScan {
