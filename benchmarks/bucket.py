@@ -34,6 +34,15 @@ print(time.monotonic() - began)
 """
 
 
+class WebFolder(buckets.Folder):
+    """Its ETag is a file's time and size, as nginx's is. A hash would make each HEAD cost a GET's CPU."""
+
+    @staticmethod
+    def etag(path: Path) -> str:
+        status = path.stat()
+        return f'"{status.st_mtime_ns:x}-{status.st_size:x}"'
+
+
 def spec_of(layout: str, shape: list[int], side: int) -> dict[str, Any]:
     schema: dict[str, Any] = {"dtype": "uint16", "domain": {"shape": shape}}
     schema["chunk_layout"] = {"chunk": {"shape": [side] * 3}}
@@ -94,7 +103,7 @@ def compare(options: argparse.Namespace, layout: str, front: Any, put: Any) -> N
         put(f"scans/{layout}/{path.relative_to(folder)}", path.read_bytes())
     if layout != "web":
         shutil.rmtree(folder)
-    front.behind = buckets.Folder(options.dir) if layout == "web" else front.upstream
+    front.behind = WebFolder(options.dir) if layout == "web" else front.upstream
     keys = {"AWS_ACCESS_KEY_ID": buckets.KEY_ID, "AWS_SECRET_ACCESS_KEY": buckets.SECRET}
     environment = buckets.aws_environment(front.url, MICROTOME_CLUSTER=str(options.dir / "cluster"), **keys)
     url = f"{front.url}/web" if layout == "web" else f"s3://scans/{layout}"

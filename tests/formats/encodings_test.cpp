@@ -1,7 +1,12 @@
 // Encoded and filtered chunks, written without the code under test. peers.py compares with other libraries.
+#include <blosc.h>
 #include <bzlib.h>
+#include <malloc.h>
+
+#include <list>
 
 #include "base/json.h"
+#include "formats/decompress.h"
 #include "formats/pictures.h"
 
 namespace microtome::formats {
@@ -115,6 +120,21 @@ TEST_F(Encodings, FiltersThatCannotBeUndoneAreRefused) {
   EXPECT_TRUE(refused(zarr(R"([{"id": "delta", "dtype": "<u4"}])", ""), {"uint32", "uint16"}));
   EXPECT_TRUE(refused(zarr(R"([{"id": "delta", "dtype": "<f4", "astype": "<i2"}])", "", "<f4"), {"int16"}));
   EXPECT_TRUE(refused(zarr(R"([{"id": "quantize"}])", ""), {"quantize", "not supported"}));
+}
+
+TEST(Blosc, LeavesNoHolesBetweenWhatItsCallerKeeps) {
+  const std::vector<std::uint16_t> values(128 * kKiB, 7);
+  Bytes chunk(std::as_bytes(std::span(values)));
+  Bytes coded(chunk.size() + BLOSC_MAX_OVERHEAD);
+  coded.resize(blosc_compress_ctx(5, BLOSC_SHUFFLE, 2, chunk.size(), chunk.data(), coded.data(), coded.size(),
+                                  "lz4", 0, 1));
+  const std::size_t before = mallinfo2().arena;
+  std::list<Bytes> kept;
+  for (std::size_t k = 0; k < 400; ++k) {
+    kept.emplace_back(16 * (1 + (k % 5)));
+    ASSERT_EQ(decompress(Compression::blosc, coded.span(), chunk.span()), chunk.size());
+  }
+  EXPECT_LT(mallinfo2().arena, before + (4 * kMiB));
 }
 
 }  // namespace
