@@ -375,9 +375,12 @@ Result<Outcome> Filing::store_anew(const TransferOptions& transfer, const std::o
     std::string name = plain;
     if (suffix > 0) name += fmt::format("-{}", id);
     if (suffix > 1) name += fmt::format("-{}", suffix);
-    const std::optional<ScanInfo> holder = MT_TRY(find_scan(name));
+    // Most names have never had a version, and their state spares the listing.
+    catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
+    const std::optional<ScanInfo> holder = state.version == 0 ? std::nullopt : MT_TRY(find_scan(name));
     if (!holder) {
-      const catalog::NameState state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
+      // Its scan may have been removed just before the listing.
+      if (state.version != 0) state = MT_TRY(cluster_.directory.call(catalog::GetNameState(name)));
       if (state.history.foreign || count_imports(state.former_imports) >= kRememberedImports ||
           (!ids_.chunks.empty() && std::ranges::count(state.former_imports, digest_of(ids_.own)) > 0))
         continue;
