@@ -5,6 +5,7 @@ import ctypes
 import fcntl
 import os
 import shutil
+import signal
 import struct
 import subprocess
 
@@ -41,7 +42,7 @@ class PowerCuts(Faults):
         run("mount", "-o", "loop", self.image(node), self.cluster.node_dir(node))
 
     def unmount(self, node):
-        """A killed process drops its lock before its other files."""
+        """As soon as its processes have ended."""
         command = ["umount", self.cluster.node_dir(node)]
         wait_until(lambda: subprocess.call(command, stderr=subprocess.DEVNULL) == 0, what="unmounting")
 
@@ -57,16 +58,19 @@ class PowerCuts(Faults):
                 folder, copy = self.cluster.node_dir(node), self.cluster.snapshot(node)
                 self.unmount(node)
                 copy.rename(folder)
+                (folder / "mounts.json").unlink()  # As `status` asks of a disk that has moved.
                 self.image(node).unlink()
 
     def cut(self, nodes):
         self.cluster.pause(*nodes)
         self.cluster.collect(nodes)  # Only the audit lines of changes are promised to outlast it.
+        pids = self.cluster.pids(nodes)  # Their locks cannot be read afterwards.
         for node in nodes:
             folder = os.open(self.cluster.node_dir(node), os.O_RDONLY)
             fcntl.ioctl(folder, SHUT_DOWN, WITHOUT_FLUSHING)
             os.close(folder)
-        self.cluster.kill(*nodes)
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
         for node in nodes:
             self.unmount(node)
             self.mount(node)
