@@ -270,6 +270,7 @@ class Node {
     options.has_catalog = supervisor_.has_seat();
     options.catalog_run = [this] { return supervisor_.run(); };
     options.catalog_members = [this] { return supervisor_.hubs().size(); };
+    options.catalog_replaced_at = [this] { return supervisor_.replaced_at(); };
     options.stalled = [this] { return watch_.hung(); };
     options.log_error = log_error;
     options.token_prefixes = [this] { return book_.prefixes(); };

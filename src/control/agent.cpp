@@ -59,6 +59,7 @@ class NodeAgent final : public Agent {
         first_settings_(options.first_settings),
         catalog_run_(std::move(options.catalog_run)),
         catalog_members_(std::move(options.catalog_members)),
+        catalog_replaced_at_(std::move(options.catalog_replaced_at)),
         stalled_(std::move(options.stalled)),
         take_viewed_(std::move(options.take_viewed)),
         voters_(options.voters),
@@ -180,7 +181,9 @@ class NodeAgent final : public Agent {
   [[nodiscard]] Json hello() const {
     Json out{{"voters", voters_()}};
     if (controller_silent()) out["controller_silent"] = true;
-    const bool starting = !view_.ever_verified() && context_.uptime() < kLongestStart;
+    // A node starts again with a new catalog, whose quorum will only refuse until it has been rebuilt.
+    const Time began = std::max(context_.started, catalog_replaced_at_());
+    const bool starting = view_.verified_at() < began && context_.runtime.now() - began < kLongestStart;
     // Clients wait past their 2 s for a quorum that is seen, so it must be one that is expected to serve
     // them.
     const bool has_served =
@@ -323,6 +326,7 @@ class NodeAgent final : public Agent {
   const Settings first_settings_;
   const std::function<std::uint64_t()> catalog_run_;
   const std::function<std::size_t()> catalog_members_;
+  const std::function<Time()> catalog_replaced_at_;
   const std::function<bool()> stalled_;
   const std::function<std::vector<VersionId>()> take_viewed_;
   const std::function<std::vector<std::string>()> voters_;

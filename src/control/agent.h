@@ -47,6 +47,8 @@ struct AgentOptions {
   std::function<std::set<std::string>()> token_prefixes = [] { return std::set<std::string>(); };
   // Some of the versions that viewers have read since its last call. It must not block.
   std::function<std::vector<VersionId>()> take_viewed = [] { return std::vector<VersionId>(); };
+  // When this node last learned that an empty catalog had replaced the one that it knew. It must not block.
+  std::function<Time()> catalog_replaced_at = [] { return Time(); };
 };
 
 class Agent {

@@ -63,6 +63,22 @@ TEST(Rush, OfAFullRestartDoesNotPutOffTheNewsThatThereIsNoQuorum) {
   });
 }
 
+// The old controller may go on saying that all is well, while the new members elect a leader.
+TEST(Rush, AndAnElectionOfACatalogFoundedAnewDoNotPutOffItsRefusal) {
+  play(4, [](Stage& stage) {
+    stage.start_all();
+    stage.ingest("a");
+    stage.clock.sleep(60s);
+    Weather& weather = stage.world.weather;
+    weather.read_delay = 2500ms;
+    EXPECT_TRUE(stage.directory().open("a"));
+    weather.catalog_replaced_at = stage.clock.now();
+    EXPECT_LT(to_ms(time_to_fail(stage)), 2000);
+    stage.clock.sleep(30s);
+    EXPECT_TRUE(stage.directory().open("a"));
+  });
+}
+
 // Each node says the same in every hello, and gives its hints after 3 s. One with a null hello is silent.
 class GreetingRpc : public wire::Rpc {
  public:

@@ -233,6 +233,7 @@ void EtcdSupervisor::learn(const Membership& view) {
   if (const auto saved = save_json(view_file_, view); !saved) spdlog::error("{}", saved.error().message);
   spdlog::info("catalog: the voters are {} and the learners {}", dump(view.voters), dump(view.learners));
   const std::scoped_lock lock(view_mutex_);
+  if (view_.generation != 0 && view.generation > view_.generation) replaced_at_ = Clock::now();
   view_ = view;
   ticker_.hurry();
 }

@@ -47,6 +47,8 @@ class EtcdSupervisor {
   bool has_seat() { return own_status().seat.has_value(); }
   // See LocalMember::run. It is 0 after `leave`, so that other nodes turn to other members.
   [[nodiscard]] std::uint64_t run() const { return stopping_ ? 0 : member_.run(); }
+  // When it last learned of a catalog that takes the place of the one that it knew.
+  [[nodiscard]] Time replaced_at() const { return replaced_at_; }
   [[nodiscard]] std::string own_endpoint() const { return member_.endpoint(); }
   // The number of members that come before this node's, in an order that all share.
   std::ptrdiff_t place();
@@ -117,6 +119,7 @@ class EtcdSupervisor {
 
   const Path dir_;
   const Path view_file_;
+  std::atomic<Time> replaced_at_{};
   const NodeConfig& config_;
   wire::Rpc& rpc_;
   catalog::EtcdHttp& http_;

@@ -253,7 +253,9 @@ Result<> SharedView::save() {
 
 void SharedView::hear(Heartbeat heartbeat, Time now) {
   const std::scoped_lock lock(mutex_);
-  ever_verified_ |= heartbeat.catalog == CatalogState::proven;
+  const bool is_news =
+      heartbeat.catalog != heartbeat_.catalog || heartbeat.controller != heartbeat_.controller;
+  if (is_news && heartbeat.catalog == CatalogState::proven) verified_at_ = now;
   heartbeat_ = std::move(heartbeat);
   last_heard_ = now;
 }
@@ -268,9 +270,9 @@ std::optional<Time> SharedView::last_heard() const {
   return last_heard_;
 }
 
-bool SharedView::ever_verified() const {
+std::optional<Time> SharedView::verified_at() const {
   const std::scoped_lock lock(mutex_);
-  return ever_verified_;
+  return verified_at_;
 }
 
 }  // namespace microtome::control

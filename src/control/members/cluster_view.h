@@ -107,7 +107,8 @@ class SharedView {
   void hear(Heartbeat heartbeat, Time now);
   [[nodiscard]] Heartbeat last_heartbeat() const;
   [[nodiscard]] std::optional<Time> last_heard() const;
-  [[nodiscard]] bool ever_verified() const;
+  // When a controller last began to say that the catalog is proven.
+  [[nodiscard]] std::optional<Time> verified_at() const;
   AgreedClock& clock() { return clock_; }
 
  private:
@@ -127,7 +128,7 @@ class SharedView {
   std::shared_ptr<const ClusterView> view_;
   Heartbeat heartbeat_;
   std::optional<Time> last_heard_;
-  bool ever_verified_ = false;
+  std::optional<Time> verified_at_;
 };
 
 // The members and settings, as they are sent and remembered.

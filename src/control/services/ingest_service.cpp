@@ -139,7 +139,7 @@ Result<catalog::Layout> choose_layout(const Context& context, Surveys& surveys, 
     const auto current = MT_TRY(surveys.view(context, membership));
     const ClusterView& view = *current;
     const bool early = context.uptime() < kStartTime;
-    const bool starting = early && !context.view.ever_verified();
+    const bool starting = early && !context.view.verified_at();
     for (const NodeSet& group : groups_to_try(view, id)) {
       const Writable writable =
           surveys.writable(context, group, [&] { return writable_in(context, view, group); });

@@ -81,7 +81,8 @@ void World::start(NodeId node, NodeId id) {
        .first_settings = first_settings,
        .catalog_members = [this] { return voters; },
        .part_extents = part_extents,
-       .take_viewed = [&machine] { return machine.viewed; }});
+       .take_viewed = [&machine] { return machine.viewed; },
+       .catalog_replaced_at = [this] { return weather.catalog_replaced_at; }});
   MT_CHECK(agent.has_value());
   run.agent = *std::move(agent);
   if (catalog_life == 0 && !catalog.entries.contains(control::key::kMeta)) MT_CHECK(run.agent->found());

@@ -48,7 +48,8 @@ struct Weather {
   std::set<std::pair<NodeId, NodeId>> cuts;  // From, to. Clients are kAnyNode.
   bool cuts_refuse = false;                  // As a firewall may.
   NodeSet without_quorum;
-  Time tie_seen_at{};  // When a roll call last found that a majority had voted, and elected nobody.
+  Time tie_seen_at{};          // When a roll call last found that a majority had voted, and elected nobody.
+  Time catalog_replaced_at{};  // As the running nodes have been told.
   Duration read_delay{};
 };
 
