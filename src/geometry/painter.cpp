@@ -76,12 +76,24 @@ class TilePainter final : public Painter {
                 {std::max(rows.begin, picture_.top + 1), std::min(rows.end, picture_.top + height)});
     if (spans_.pixels == 0) return;
     sampler_.open(*plane_, source.cell, source.voxels, &footprint, ahead);
+    fetch_canvas();
     const Channels& values = sampler_.sample(0, spans_, Order::raster, ahead);
     spans_.move(-picture_.left, -picture_.top);
     for (std::size_t channel = 0; channel < channel_count(plane_->type); ++channel) {
       const Image image{std::as_writable_bytes(std::span(words_[channel], words)), sizeof(std::uint16_t),
                         picture_.pitch * sizeof(std::uint16_t)};
       image.paste(spans_, Order::raster, values[channel]);
+    }
+  }
+
+  // The canvas is larger than the first-level cache, so a tile's rows are fetched while it is sampled.
+  void fetch_canvas() const {
+    for (std::size_t channel = 0; channel < channel_count(plane_->type); ++channel) {
+      for (std::int32_t r = 0; r < spans_.rows; ++r) {
+        const std::uint16_t* const row = picture_.at(channel, spans_.begin[r], spans_.top + r);
+        fetch_line(row);
+        fetch_line(row + (kLineBytes / sizeof *row) - 1);
+      }
     }
   }
 
