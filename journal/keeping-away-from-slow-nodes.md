@@ -83,6 +83,10 @@ Two runs dropped slices, and had a median of about 100 ms. We blame the host, si
 Each of those two mendings failed four tests of hedging. The product has a third: a slice that a person watches is not hedged before it is 20 ms old. A script's is, since it gains throughput by it.
 One of the failed tests had found a real fault. A job that is already far overdue had its hedges hedged again at the next tick, so with three copies one silent node cost two. An ask must now be 6 ms old itself.
 
+**A script's quick jobs are now spared too, unless others wait to begin behind them.** Only then does a hedge let more work through. Eight real nodes on a busy machine served six such clients, whose slices took 5 to 8 ms.
+By turns, the extents asked again went from 5.3, 15.9 and 7.4 a slice to 0.1, 1.2 and 0, and the reads from 11.5, 13.0 and 13.6 to 10.8, 11.4 and 10.8. The medians were alike, and the p99s were the machine's: 11, 19 and 25 ms, against 12, 55 and 23.
+Sparing every quick job, or all but those whose node is known to be slow, failed `FewSlicesRunAheadOfTheirSlowestNode`, in which 17 jobs wait. That test passes by a narrow luck: with disks a tenth slower or quicker, the old rule breaks its bound too, since stalled jobs are overtaken.
+
 ## Wrong guesses
 
 - We expected the shared weight to do most of the work, as it did in the simulator: there it took the p90 from 115, 107 and 83 ms to 57, 77 and 54.

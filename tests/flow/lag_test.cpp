@@ -1,6 +1,5 @@
 #include "flow/lag.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "flow/outcomes.h"
@@ -129,9 +128,8 @@ TEST(Hedging, ASliceThatAPersonGetsQuicklyAnywayCostsNoSecondReads) {
   EXPECT_EQ(second_reads_of_a_quick_job(true), 0);
 }
 
-TEST(KnownIssues, AJobThatEndsQuicklyAnywayCostsNoSecondReads) {
-  const std::size_t second_reads = second_reads_of_a_quick_job(false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_reads, 0), "second_reads");
+TEST(Hedging, AJobThatEndsQuicklyAnywayCostsNoSecondReads) {
+  EXPECT_EQ(second_reads_of_a_quick_job(false), 0);
 }
 
 }  // namespace
