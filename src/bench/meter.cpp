@@ -1,9 +1,8 @@
 #include "bench/meter.h"
 
 #include <algorithm>
-#include <fstream>
 #include <future>
-#include <numeric>
+
 #include "base/processors.h"
 
 namespace microtome::bench {

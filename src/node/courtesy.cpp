@@ -1,10 +1,8 @@
 #include "node/courtesy.h"
 
 #include <algorithm>
-#include <array>
-#include <fstream>
-#include <numeric>
 
+#include "base/processors.h"
 #include "node/tile_service.h"
 #include "node/tile_session.h"
 
@@ -24,14 +22,8 @@ constexpr Duration kLongestWait = 500ms;  // So that many ingests at once do not
 }  // namespace
 
 Courtesy::Load Courtesy::measure() {
-  std::string label;
-  std::array<std::int64_t, 8>
-      ticks{};  // User, nice, system, idle, waiting for I/O, interrupts (two), stolen.
-  std::ifstream stat("/proc/stat");
-  stat >> label;
-  for (std::int64_t& count : ticks) stat >> count;
-  return {tiles_cut(), std::reduce(ticks.begin(), ticks.end()), ticks[3] + ticks[4],
-          std::max<std::int64_t>(tile_threads(), 1)};
+  const ProcessorTicks ticks = ProcessorTicks::read().value_or(ProcessorTicks{});
+  return {tiles_cut(), ticks.all, ticks.idle, std::max<std::int64_t>(tile_threads(), 1)};
 }
 
 // Repair's speed rises only while it is what holds the copying back, or a lull would store up a burst.

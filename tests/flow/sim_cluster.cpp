@@ -142,6 +142,7 @@ struct SimCluster::Connection : node::SessionHost, node::Extents, std::enable_sh
   }
   [[nodiscard]] Time now() const override { return cluster.now; }
   [[nodiscard]] double load() const override { return node.load; }
+  [[nodiscard]] std::uint8_t stolen_percent() const override { return node.stolen_percent; }
   void on_lag(std::uint8_t percent) override { node.mean_lag->add(percent, cluster.now); }
   [[nodiscard]] std::uint8_t mean_lag_percent() const override { return node.mean_lag->percent(cluster.now); }
 

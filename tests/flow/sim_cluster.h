@@ -56,6 +56,7 @@ class SimCluster : public Port {
     Duration turn_wait{};           // Before each turn, for other clients' work. Pings do not wait for it.
     wire::Revision revision = wire::kRevision;
     double load = 0;
+    std::uint8_t stolen_percent = 0;
     std::unique_ptr<MeanLag> mean_lag = std::make_unique<MeanLag>();
     std::size_t asked = 0;  // Extents.
 
