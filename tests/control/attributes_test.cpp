@@ -50,7 +50,11 @@ TEST(Inheriting, ATagGivesItsSuvOnlyToDeletedVersionsWithTheSameVoxels) {
       pet.voxels_crc32 = voxels;
       ASSERT_TRUE(ingest_with(stage, "a", pet));
     }
+    pet.volume.slope = 3;
+    ASSERT_TRUE(ingest_with(stage, "a", pet));
+    edited(stage, "a", {Edit::Kind::undelete, 3});
     edited(stage, "a", {.changes = {.tags = {{"suv_factor", "1"}}}});
+    EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, 4}).info.attributes.at("suv_factor"), "0.0004");
     EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, 2}).info.attributes.at("suv_factor"), "1");
     EXPECT_EQ(edited(stage, "a", {Edit::Kind::undelete, 1}).info.attributes.at("suv_factor"), "0.0004");
   });

@@ -167,3 +167,12 @@ def test_one_who_may_not_mark_measures_beside_a_thousand_marks(cluster, gateway,
     visit(browser, 0)
     assert browser.link()["at"] == f"{987 / 25},40,5"
     assert "1000 marks, shown as dots, point n987" in browser.label("axial")
+
+
+def test_a_region_names_the_channel_that_it_measured(cluster, readers, browser):
+    with mt.connect(cluster.dir) as client:
+        client.ingest("d", np.full((9, 9, 9, 2), [7, 9], "u1"), axes="zyxc", affine=np.eye(4))
+        client.marks("d").add("region", [[1, 1, 4], [6, 1, 4], [6, 6, 4]], channel=1)
+    show(browser, readers[0], "d", 1)
+    labelled(browser, "9 ± 0 in Channel 2")
+    assert "9 ± 0 in Channel 2" in rows(browser)[0]

@@ -71,6 +71,11 @@ std::string value_of(const Attributes& attributes, const std::string& key) {
 
 }  // namespace
 
+bool same_real_values(const ScanInfo& one, const ScanInfo& other) {
+  return one.voxels_crc32 == other.voxels_crc32 && one.volume.slope == other.volume.slope &&
+         one.volume.intercept == other.volume.intercept;
+}
+
 bool names_patient(const std::string& key) { return key == "pseudonym" || key.starts_with("patient"); }
 
 bool other_patients(const Attributes& one, const Attributes& other) {
@@ -152,8 +157,7 @@ Result<bool> tag_replaced(CommitRecord& commit, const Tenure& tenure, const Scan
     const bool newest = commit.stored(old.record.id()) == &old.record;
     Attributes& kept = old.record.info.attributes;
     const Attributes before = kept;
-    const bool same_voxels = old.record.info.voxels_crc32 == tagged.voxels_crc32;
-    for (const auto& [key, value] : same_voxels ? tags : without_suv(tags)) {
+    for (const auto& [key, value] : same_real_values(old.record.info, tagged) ? tags : without_suv(tags)) {
       const bool shared = theirs.contains(key) && theirs.at(key) == value_of(now, key);
       if (key.starts_with("import_") || !(same_patient || shared) || value_of(theirs, key) == value) continue;
       kept.erase(key);

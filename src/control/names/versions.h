@@ -7,6 +7,9 @@
 
 namespace microtome::control {
 
+// Whether one SUV factor holds for both.
+bool same_real_values(const ScanInfo& one, const ScanInfo& other);
+
 bool names_patient(const std::string& key);
 // Whether some part of the patient's identity is stated by both, and differs. A pseudonym outweighs the rest.
 bool other_patients(const Attributes& one, const Attributes& other);

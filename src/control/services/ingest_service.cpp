@@ -296,7 +296,7 @@ Result<catalog::ScanRecord> as_successor(catalog::ScanRecord record, const Commi
   if (!ingest.stated) return record;
   if (mends) record.info.is_protected = current.is_protected;
   // A client of release 0.7.2 takes the SUV's attributes for tags, and would pass them to other voxels.
-  const bool same_voxels = current.voxels_crc32 == record.info.voxels_crc32;
+  const bool same_voxels = same_real_values(current, record.info);
   record.info.attributes = inherit(same_voxels ? current.attributes : without_suv(current.attributes),
                                    std::move(record.info.attributes), *ingest.stated);
   MT_TRY(check_description(record.info));

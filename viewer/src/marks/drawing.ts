@@ -71,6 +71,7 @@ function drawShape(pen: Pen, shot: Shot, mark: Mark, chosen: boolean): void {
 function labelOf(shot: Shot, mark: Mark, marks: Marks, withText: boolean): string[] {
   const outdated = isStored(mark) && mark.outdated;
   const statistics = marks.statisticsOf(mark);
+  const channel = marks.channelOf(mark);
   // What a slab shows at a mark's points may lie at different depths.
   const onSlab = shot.slab === "none" ? "" : mark.kind === "region" ? "of the middle plane" : "projected";
   const size = sizeText(mark, shot.space);
@@ -78,7 +79,11 @@ function labelOf(shot: Shot, mark: Mark, marks: Marks, withText: boolean): strin
   const text = Array.from(withText ? lineOf(mark.text) : "");
   return [
     [size, size && onSlab, standing, marks.isSaving(mark) && "saving…"].filter(Boolean).join(", "),
-    statistics ? spreadText(statistics, shot.space, outdated) : statistics === null ? "Not measured" : "",
+    statistics
+      ? spreadText(statistics, shot.space, outdated, channel)
+      : statistics === null
+        ? "Not measured"
+        : "",
     text.length > MAX_CHARACTERS ? `${text.slice(0, MAX_CHARACTERS).join("")}…` : text.join(""),
   ].filter(Boolean);
 }

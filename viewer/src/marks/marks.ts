@@ -121,6 +121,11 @@ export class Marks {
     if (view.unsaved.some(stored)) view.unsaved = view.unsaved.filter((mark) => !stored(mark));
   }
 
+  /** The channel that `statisticsOf` is of. */
+  channelOf(mark: Mark): number {
+    return this.isUnsaved(mark) ? this.open.view.channel : (mark.channel ?? 0);
+  }
+
   /** An unsaved region is measured in the frame on screen. It is undefined until then, and null if that fails. */
   statisticsOf(mark: Mark): Statistics | null | undefined {
     if (mark.kind !== "region" || mark === this.draft || !this.isUnsaved(mark)) return mark.statistics;

@@ -110,7 +110,7 @@ export class MarkPanel {
     const { space } = marks.open;
     const [statistics, outdated] = [marks.statisticsOf(mark), isStored(mark) && mark.outdated];
     const size = statistics
-      ? spreadText(statistics, space, outdated)
+      ? spreadText(statistics, space, outdated, marks.channelOf(mark))
       : marks.hasPlace(mark)
         ? sizeText(mark, space)
         : "";

@@ -1,5 +1,6 @@
 // What the viewer says of a mark.
 
+import { channelCount, channelName } from "../frames";
 import type { Space } from "../space";
 import { suvFactor } from "../suv";
 import { distance, nameText, short } from "../text";
@@ -25,12 +26,14 @@ export function sizeText(mark: Mark, { unit }: Space): string {
 export function spreadText(
   { voxels, mean, deviation, unit }: Statistics,
   space: Space,
-  outdated = false,
+  outdated: boolean,
+  channel: number,
 ): string {
   if (mean === null || deviation === null) return `${voxels} voxels`;
   const factor = outdated ? null : suvFactor(space.scan);
   const both = (by: number): string => `${short(mean * by)} ± ${short(deviation * by, 3)}`;
-  return factor ? `SUV ${both(factor)}` : `${both(1)} ${unit ?? ""}`.trimEnd();
+  const spread = factor ? `SUV ${both(factor)}` : `${both(1)} ${unit ?? ""}`.trimEnd();
+  return channelCount(space.scan) > 1 ? `${spread} in ${channelName(space.scan, channel)}` : spread;
 }
 
 export function extremesText({ voxels, min, max, unit }: Statistics): string {
