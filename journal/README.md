@@ -252,6 +252,7 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [Marks, 3-D views, SUV and presenting beside the old features](runs/marks-and-views-beside-old-features.md)
 - [A review of the tests that 0.8.0 changed](runs/a-review-of-changed-tests.md)
 - [A check of cubes, and of the tests that changed with them](runs/a-check-of-cubes.md)
+- [The browser, presenting, crowds and Python, as a user](runs/the-browser-crowds-and-python-as-a-user.md)
 - [A review of marks, presenting, turns and batched repair](runs/a-review-of-marks-and-presenting.md)
 - [What 0.8 costs on one machine](runs/what-0-8-costs-on-one-machine.md)
 - [The last check of 0.7.2](runs/the-last-check-of-0-7-2.md)

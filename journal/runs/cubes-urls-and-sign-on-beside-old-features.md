@@ -17,7 +17,7 @@ the NumPy model of the tests. Buckets and web servers were the tests' own, on lo
 | A `backup` of 0.7.2 drops the names of labels from a copy that 0.8 saved | A known issue, as for a window's curve |
 
 Three refusals are right, but poor. In a mixed cluster `group set` can say only "unknown method". A Zarr whose chunks are sent with `Content-Encoding: gzip` is refused for their length.
-One scan of `uint64` makes DICOMweb refuse its whole study's metadata and files, though the other series can be read one by one.
+One scan of `uint64` makes DICOMweb refuse its whole study's metadata and files, though the other series can be read one by one. [All three were mended later](the-browser-crowds-and-python-as-a-user.md).
 
 ## What held
 

@@ -265,6 +265,17 @@ TEST(LostEdits, MarksOfNodesThatWereGivenUpJoinThoseMadeMeanwhile) {
   after_forced_rebuild(mark_a, mark_a, [](Stage& stage) { EXPECT_EQ(marks_of_a(stage), 2); });
 }
 
+TEST(KnownIssues, MarksThatReturnAfterTheirScansPurgeAreErased) {
+  const auto purge = [](Stage& stage) { EXPECT_TRUE(edit(stage, "a", {Edit::Kind::purge})); };
+  after_forced_rebuild(mark_a, purge, [](Stage& stage) {
+    stage.clock.sleep(30min);
+    EXPECT_EQ(code_of(catalog::read_marks(stage.directory(), "a")), Code::not_found);
+    const auto is_sheet = [](const auto& entry) { return entry.second.value.contains("live_marks"); };
+    const auto sheets = std::ranges::count_if(stage.world.catalog.entries, is_sheet);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sheets, 0), "sheets");
+  });
+}
+
 TEST(LostEdits, SheetsThatReturnReachAFollowerUndoNoRemovalAndArePurged) {
   catalog::MarkPage seen;
   const auto fill_sheets = [](Stage& stage) {
