@@ -1,5 +1,7 @@
 # Reloading what was hot
 
+**We built this, measured no gain, and took it out before its release.** The code is in fc88acef.
+
 ## The problem
 
 A node came back from a restart with an empty cache. Clients gave it its load back over 3.5 s, and it then read everything that they asked for while they waited. In a rolling upgrade the next rack leaves soon after, and its viewers move onto those same cold nodes.
@@ -47,3 +49,19 @@ which separate machines would not. It was not traced. The scenario `rolling` of 
 Leaving more slowly moved the late slices to later windows, with the start, and so was not adopted. Handing the list to the partners before a stop was not built.
 
 On disks that were already too slow for the calm load, with 4 to 11% late before any stop, single runs on shared cores showed no gain: 8 to 28% were late before, and 9 to 44% with the list.
+
+## On separate machines
+
+Thirty-six storage machines of 4 cores in twelve racks held 270 GB of real files, under 60 viewers, with TLS. The scenario `rolling` restarted four racks, 8 s apart.
+1cf13a40 ran with and without the list by turns. The hosts were busy, and the figures leave out the 8 or so starved client machines of 30. No slice was wrong or failed.
+
+| | With the list | Without |
+|---|---|---|
+| Late in the worst 5 s, % | 0.29, 0.25, 0.47 | 0.47, 0.19, 0.41 |
+| Late in the whole run, %, with the same machines left out | 0.05, 0.02, 0.08 | 0.13, 0.01, 0.07 |
+| p99, ms | 76, 73, 71 | 86, 68, 74 |
+| Disk reads a slice | 72, 69, 71 | 73, 72, 71 |
+
+**The target of under 1% is met either way, and the list makes no difference.** A node served again 0.3 s after its start, and its slow return already gives it 3.5 s to read what is in view.
+A scrubbing viewer leaves an extent within a second or two, so most of what was hot before a stop is no longer wanted after it. That is our reading, and was not measured.
+The list cost a thread, a file that a purge had to reach, and about 330 lines. A site with hard disks and viewers who rest might gain from it, but our one such trial did not.
