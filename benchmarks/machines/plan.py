@@ -29,7 +29,7 @@ SCENARIOS = {
     "rack": Scenario(30, rack_dies_at=15),  # It is back before a repair begins, so the run can be repeated.
     "rolling": Scenario(50, restarts_at=(12, 20, 28, 36)),
     "repair": Scenario(120, rack_dies_at=15),
-    "loss": Scenario(1200, rack_dies_at=15, stays_lost=True),
+    "loss": Scenario(1080, rack_dies_at=15, stays_lost=True),
 }
 
 
