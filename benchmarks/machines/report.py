@@ -20,6 +20,7 @@ LATE_MS = 200
 STARVED_ABOVE_PERCENT = 15
 VOID_ABOVE = 0.08  # Of the client machines.
 SLOW_ABOVE_PERCENT = 30
+STOLEN_SHARES = [range(3), range(3, 31), range(31, 101)]
 WINDOW_S = 5
 COPYING_ABOVE_MB_S = 5
 MOMENTS = ["planned_ms", "sent_ms", "half_ms", "ninety_ms", "last_ms", "wait_ms", "merging_ms"]
@@ -82,6 +83,16 @@ class Result:
             for index, record in self.played.items()
             for wait in record["waits"].get(str(second), [])
             if index not in left_out or (isinstance(wait, str) and wait not in ("superseded", "coarse"))
+        )
+
+    def waits_while_stolen(self, shares: range) -> list[float]:
+        """Of the slices that were due in a second in which their client's machine lost such a percentage."""
+        return sorted(
+            wait / 10 if isinstance(wait, int) else math.inf
+            for second in self.seconds
+            for record in self.played.values()
+            if second < len(record["stolen"]) and record["stolen"][second] in shares
+            for wait in record["waits"].get(str(second), [])
         )
 
     def total(self, *path: str) -> float:
@@ -231,6 +242,9 @@ def print_run(result: Result, machines: set[int]) -> None:
     print(f"  {'all clients':<28}{describe_waits(result.waits(set()))}")
     title = f"without {len(result.starved)} of {len(result.having('viewers'))} starved"
     print(f"  {title:<28}{describe_waits(result.waits(result.starved))}")
+    for shares in STOLEN_SHARES:  # To explain a tail, and not to score it.
+        title = f"client lost {shares.start} to {shares.stop - 1}%"
+        print(f"  {title:<28}{describe_waits(result.waits_while_stolen(shares))}")
     by_second = (late_percent(result.waits(result.starved, [second])) for second in range(result.length_s))
     print(
         "  late % by second, without starved:",

@@ -44,6 +44,14 @@ def test_a_turn_leaves_out_the_same_machines_and_none_of_their_failures(tmp_path
     ]
 
 
+def test_waits_are_also_sorted_by_what_their_clients_lost_in_that_second(tmp_path):
+    for index, stolen in enumerate([2, 3, 30, 31]):
+        write_record(tmp_path, 0, "new", index, [100 * (index + 1)], stolen=stolen)
+    report = subprocess.run([REPORT, tmp_path], capture_output=True, text=True, check=True).stdout
+    rows = [line.split() for line in report.splitlines() if line.startswith("  client lost")]
+    assert [(row[7], row[10]) for row in rows] == [("10.0", "1"), ("30.0", "2"), ("40.0", "1")]
+
+
 def test_a_repair_is_reported_by_windows_of_five_seconds(tmp_path):
     seconds = {"busy": [50] * 10, "stolen": [0] * 10}
     write_record(tmp_path, 0, "new", 0, [100] * 3 + [2001], name="repair", busy=[50] * 10)
