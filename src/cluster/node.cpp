@@ -259,10 +259,10 @@ class Node {
     directory_ = catalog::Directory::make(*rpc_, {config_.address});
     const std::size_t cache = cache_bytes(config_);
     spdlog::info("using a cache of {} MB and {} network threads", cache / kMiB, network_threads(config_));
-    tiles_ = MT_TRY(node::TileService::install(
-        *server_, *store_, cache, config_.token_key,
-        {config_.id, config_.credentials(), [this] { return agent_->roster(); }},
-        [this](const auto&... ask) { return gate_->check(ask...); }, dir_ / "hot-list"));
+    tiles_ = MT_TRY(
+        node::TileService::install(*server_, *store_, cache, config_.token_key,
+                                   {config_.id, config_.credentials(), [this] { return agent_->roster(); }},
+                                   [this](const auto&... ask) { return gate_->check(ask...); }));
     transfers_ = MT_TRY(
         node::TransferService::install(*server_, *store_, config_.id, config_.credentials(), *directory_));
     control::AgentOptions options{config_.id, config_.address, config_.rack, config_.cluster_id,

@@ -48,15 +48,9 @@ void MeanLag::add(std::uint8_t percent, Time now) {
       (percent_ * lag_left_after(passed)) + (part * static_cast<float>(std::min(percent, kMostPercent)));
 }
 
-void MeanLag::set_floor(std::uint8_t percent) {
-  const std::scoped_lock lock(mutex_);
-  floor_ = percent;
-}
-
 std::uint8_t MeanLag::percent(Time now) const {
   const std::scoped_lock lock(mutex_);
-  const float told = percent_ * lag_left_after(std::max(now - told_at_, Duration{}));
-  return std::max(floor_, static_cast<std::uint8_t>(told));
+  return static_cast<std::uint8_t>(percent_ * lag_left_after(std::max(now - told_at_, Duration{})));
 }
 
 }  // namespace microtome::flow

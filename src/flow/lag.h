@@ -30,15 +30,12 @@ float lag_left_after(Duration time);
 class MeanLag {
  public:
   void add(std::uint8_t percent, Time now);
-  // For a node that knows that it would lag.
-  void set_floor(std::uint8_t percent);
   [[nodiscard]] std::uint8_t percent(Time now) const;
 
  private:
   mutable std::mutex mutex_;
   Time told_at_;
   float percent_ = 0;  // At that time.
-  std::uint8_t floor_ = 0;
 };
 
 }  // namespace microtome::flow

@@ -227,16 +227,6 @@ std::optional<std::size_t> CacheDirectory::withdraw_some(VersionId version, std:
   return end < slots_.size() ? std::optional(end) : std::nullopt;
 }
 
-std::optional<std::size_t> CacheDirectory::list_some(Time now, std::size_t first_slot,
-                                                     std::vector<Used>& used) const {
-  const std::size_t end = std::min(first_slot + kStepSlots, slots_.size());
-  for (const Slot& slot : std::span(slots_).subspan(first_slot, end - first_slot)) {
-    const Millis age = millis(now) - slot.used_at;
-    if (slot.next != kUnlisted && age < kBulkAgeMs) used.push_back({slot.key, age});
-  }
-  return end < slots_.size() ? std::optional(end) : std::nullopt;
-}
-
 bool CacheDirectory::forget(const Key& key) {
   const std::size_t slot = search_chain(bucket_of(key), key);
   if (slot == kNone) return true;

@@ -30,10 +30,6 @@ class CacheDirectory {
     Time now;
     bool bulk = false;  // As in Demand.
   };
-  struct Used {
-    Key key;
-    std::uint32_t age_ms = 0;
-  };
 
   static constexpr std::size_t kAbsent = SIZE_MAX;
   // The arena is divided into slots of this size. No extent is smaller, so at most one starts in each.
@@ -58,8 +54,6 @@ class CacheDirectory {
   void withdraw(std::size_t offset);
   // Withdraws the version's extents from a bounded run of slots. Returns the next run's first, if any.
   std::optional<std::size_t> withdraw_some(VersionId version, std::size_t first_slot);
-  // Likewise, it appends those that viewers have used in the last minute.
-  std::optional<std::size_t> list_some(Time now, std::size_t first_slot, std::vector<Used>& used) const;
   // Evicts everything that is not pinned.
   void clear();
   // Whether an extent that is read now would probably evict one that is in view.

@@ -26,14 +26,6 @@ Counters& counters() {
   return all;
 }
 
-// A large cache takes milliseconds to search, so the threads that cut get the lock between the steps.
-void in_steps(std::mutex& mutex, const auto& step) {
-  for (std::optional<std::size_t> slot = 0; slot; std::this_thread::sleep_for(kPauseBetweenSteps)) {
-    const std::scoped_lock lock(mutex);
-    slot = step(*slot);
-  }
-}
-
 // A write that changes nothing, so it may race with any other.
 #ifdef __clang__
 [[clang::disable_sanitizer_instrumentation]]
@@ -156,14 +148,11 @@ void ExtentCache::forget(VersionId version) {
     const std::scoped_lock lock(mutex_);
     for (auto& [key, load] : loading_) load.forgotten |= key.version == version;
   }
-  in_steps(mutex_, [&](std::size_t slot) { return directory_.withdraw_some(version, slot); });
-}
-
-std::vector<CacheDirectory::Used> ExtentCache::recently_used() {
-  std::vector<CacheDirectory::Used> used;
-  used.reserve(bytes() / CacheDirectory::kSlotBytes);  // So it is not copied under the lock.
-  in_steps(mutex_, [&](std::size_t slot) { return directory_.list_some(Clock::now(), slot, used); });
-  return used;
+  // A large cache takes milliseconds to search, so the threads that cut get the lock between the steps.
+  for (std::optional<std::size_t> slot = 0; slot; std::this_thread::sleep_for(kPauseBetweenSteps)) {
+    const std::scoped_lock lock(mutex_);
+    slot = directory_.withdraw_some(version, *slot);
+  }
 }
 
 void ExtentCache::clear() {

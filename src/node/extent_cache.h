@@ -41,8 +41,6 @@ class ExtentCache {
   bool forget(VersionId version, VoxelType type, ExtentId extent);
   // No later request finds the version. Those that have pinned an extent or wait for its read keep it.
   void forget(VersionId version);
-  // What viewers have used in the last minute.
-  std::vector<CacheDirectory::Used> recently_used();
   // Forgets everything that is not pinned.
   void clear();
 

@@ -9,7 +9,6 @@
 #include "flow/strain.h"
 #include "node/extent_reader.h"
 #include "node/load.h"
-#include "node/reloader.h"
 #include "node/renderer.h"
 #include "node/tile_session.h"
 #include "ops/lacks.h"
@@ -119,16 +118,14 @@ class SocketSession : public wire::Session, SessionHost {
 class BackedCache : public TileService {
  public:
   BackedCache(std::unique_ptr<ExtentCache> cache, store::Store& store, Neighbours neighbours,
-              unsigned threads, Path hot_list)
+              unsigned threads)
       : cache_(std::move(cache)),
         store_(store),
         borrower_(*cache_, std::move(neighbours)),
         renderer_(cache_->bytes(), threads),
-        reloader_(std::move(hot_list), *cache_, store, reports_.lag),
         thread_([this](const std::stop_token& stop) { follow(stop); }) {
     store_.on_removed([this](VersionId version) {
       cache_->forget(version);
-      reloader_.forget(version);
       renderer_.summaries.forget(version);
     });
   }
@@ -137,7 +134,6 @@ class BackedCache : public TileService {
   [[nodiscard]] Reports& reports() { return reports_; }
   void clear() {
     back();
-    reloader_.clear();
     renderer_.summaries.forget(std::nullopt);
   }
 
@@ -175,7 +171,6 @@ class BackedCache : public TileService {
   std::mutex readers_mutex_;
   std::map<wire::Loop*, std::unique_ptr<ExtentReader>> readers_;
   Renderer renderer_;
-  Reloader reloader_;  // The readers may await its reads.
   std::jthread thread_;
 };
 
@@ -203,9 +198,9 @@ std::int64_t tile_threads() { return thread_meters().count; }
 Result<std::unique_ptr<TileService>> TileService::install(wire::Server& server, store::Store& store,
                                                           std::size_t cache_bytes,
                                                           const std::string& pass_key, Neighbours neighbours,
-                                                          NameCheck check_name, Path hot_list) {
+                                                          NameCheck check_name) {
   auto service = std::make_unique<BackedCache>(MT_TRY(ExtentCache::make(cache_bytes)), store,
-                                               std::move(neighbours), server.threads(), std::move(hot_list));
+                                               std::move(neighbours), server.threads());
   server.on_stream([&backed = *service, pass_key, check_name = std::move(check_name)](
                        wire::Connection& connection,
                        const wire::Principal& principal) -> Result<std::unique_ptr<wire::Session>> {

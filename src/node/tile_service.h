@@ -18,11 +18,10 @@ class TileService {
   using NameCheck = std::function<Result<>(const wire::Principal& who, Time connected_at,
                                            std::string_view name, VersionId id)>;
 
-  // `hot_list` is a file, by which the cache outlasts a restart.
   static Result<std::unique_ptr<TileService>> install(wire::Server& server, store::Store& store,
                                                       std::size_t cache_bytes, const std::string& pass_key,
                                                       Neighbours neighbours = {},
-                                                      NameCheck check_name = nullptr, Path hot_list = {});
+                                                      NameCheck check_name = nullptr);
   virtual ~TileService() = default;
 };
 
