@@ -30,6 +30,8 @@ Three poor refusals of [an earlier run](cubes-urls-and-sign-on-beside-old-featur
 | A declared crowd of 40 clients on 12 nodes, of which 0, 4, 8 and 12 ran 0.8 and the rest 0.7.2, and once while a node was killed | Every slice equalled the same plane when it was cut alone, and none failed |
 | That crowd with a prefix, while its scan was renamed out of it, three times | No slice came after the command had ended |
 | 16 clients with `when_busy` on disks of 12 MB/s, for 12 s | About 1,700 pictures with all nodes on 0.8, of which a sixth to a fifth were exact. With four nodes of 0.7.2 there were 173, beside two heavy slabs, and with eight 163. Each coarse picture lay where the manual says |
+| WebSockets with each `when_busy`, a guest's and the browser, in such a surge at ceb3b67e | Only `coarsen` got coarse pictures, and all 57 others were exact. The browser showed "Coarse preview", and ended at full resolution. A gateway of 0.7.2 refuses the field by name, and honours a guest's link and its revocation |
+| An open page whose gateway is replaced by the other release, both ways | Its panes were current again, with no failure shown |
 | A slab of 235 million samples in those clusters, by both releases' commands | The same bytes |
 | Python's marks and 3-D views, through the nodes and a gateway, with about 30 kinds of odd input | Both gave the same answers and pixels. A region's figures equalled NumPy's |
 | 194 respellings of label tables, a file of marks, a URL and a tag | None was misread. Spaces at the end of a URL or a tag are kept, and a carriage return there is refused |
@@ -37,4 +39,4 @@ Three poor refusals of [an earlier run](cubes-urls-and-sign-on-beside-old-featur
 
 ## Not tried
 
-Firefox, phones, sign-on, TLS, `./run test`, and the browser's own coarse previews past capacity.
+Firefox, phones, sign-on, TLS, and `./run test`.
