@@ -4,32 +4,15 @@
 #include <cerrno>
 #include <mutex>
 
-#include "base/shared_state.h"
 #include "base/types.h"
+#include "formats/process_list.h"
 #include "formats/watch.h"
 
 namespace microtome::formats {
 namespace {
 
 // The living witnesses. While one of these exists, it also guards their members.
-class Witnesses {
- public:
-  [[nodiscard]] std::vector<Witness*>& all() const { return shared_.all; }
-
- private:
-  struct Shared {
-    std::mutex mutex;
-    std::vector<Witness*> all;
-  };
-  static Shared& shared() {
-    static auto* const never_destroyed = new Shared;  // A thread may still read while its process exits.
-    return *never_destroyed;
-  }
-
-  SharedStateUse use_;
-  Shared& shared_ = shared();
-  std::scoped_lock<std::mutex> lock_{shared_.mutex};
-};
+using Witnesses = ProcessList<Witness*>;
 
 std::size_t hash_of(std::string_view path) { return std::hash<std::string_view>()(path); }
 

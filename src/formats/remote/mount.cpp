@@ -5,7 +5,7 @@
 #include <cerrno>
 
 #include "base/parallel.h"
-#include "base/shared_state.h"
+#include "formats/process_list.h"
 #include "formats/remote/url.h"
 #include "formats/watch.h"
 
@@ -27,40 +27,23 @@ bool is_within(const std::string& key, const std::string& outer) {
   return key == outer || key.starts_with(prefix_of(outer));
 }
 
-// The living mounts, which are locked while one of these exists.
-class Mounts {
+struct Mounted {
+  Url url;
+  pid_t owner;  // A forked child has none of its threads.
+  std::weak_ptr<Mount> mount;
+};
+
+class Mounts : public ProcessList<Mounted> {
  public:
-  struct Entry {
-    Url url;
-    pid_t owner;  // A forked child has none of its threads.
-    std::weak_ptr<Mount> mount;
-  };
-
-  [[nodiscard]] std::vector<Entry>& all() const { return shared_.all; }
-
   // The newest that suits, or null.
   [[nodiscard]] std::shared_ptr<Mount> find(const std::function<bool(const Url&)>& suits) const {
-    std::erase_if(all(), [](const Entry& entry) { return entry.mount.expired(); });
+    std::erase_if(all(), [](const Mounted& entry) { return entry.mount.expired(); });
     for (auto entry = all().rbegin(); entry != all().rend(); ++entry) {
       if (!suits(entry->url) || entry->owner != ::getpid()) continue;
       if (std::shared_ptr<Mount> mount = entry->mount.lock()) return mount;
     }
     return nullptr;
   }
-
- private:
-  struct Shared {
-    std::mutex mutex;
-    std::vector<Entry> all;
-  };
-  static Shared& shared() {
-    static auto* const never_destroyed = new Shared;  // A thread may still read while its process exits.
-    return *never_destroyed;
-  }
-
-  SharedStateUse use_;
-  Shared& shared_ = shared();
-  std::scoped_lock<std::mutex> lock_{shared_.mutex};
 };
 
 }  // namespace
