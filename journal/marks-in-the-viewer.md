@@ -34,6 +34,6 @@ A text conflicts only if the other reader changed the text. Leaving the field sa
 
 The second row changed both the page and the measurement, so it does not say what the rows alone gained. No spatial index was built, since an oblique plane can cut any of its cells and the scan of an array is cheap enough.
 
-The page asks for changes every 4 s, and every minute when it is left alone. [Such a poll](polling-for-marks.md) costs one read of the catalog.
+The page asks for changes every 4 s, and every minute when it is left alone. [Such a poll](polling-for-marks.md) shares one read of the catalog with others.
 
 **Wrong guesses.** Three more buttons wrapped the toolbar at 1366 pixels, so the kinds are in the side bar. A list that grew with its content moved its rows from under the pointer. Labels for 25 marks covered a pane.

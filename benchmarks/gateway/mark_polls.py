@@ -9,6 +9,7 @@ its own. The viewers have 100 scans of 10 marks, or share one of 10,000. Rounds 
 
 import contextlib
 import json
+import random
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -40,7 +41,8 @@ class Poller:
 def cores(parts: dict[str, list[int]], pollers: list[Poller]) -> str:
     before, start = {name: sum(map(cpu_s, pids)) for name, pids in parts.items()}, time.monotonic()
     with ThreadPoolExecutor(32) as pool:
-        times = [start + PERIOD_S * turn / len(pollers) for turn in range(POLLS * len(pollers))]
+        phases = sorted(random.uniform(0, PERIOD_S) for _ in pollers)
+        times = [start + PERIOD_S * turn + phase for turn in range(POLLS) for phase in phases]
         waits = list(pool.map(Poller.poll, pollers * POLLS, times))
     time.sleep(max(0, start + POLLS * PERIOD_S - time.monotonic()))
     seconds = time.monotonic() - start

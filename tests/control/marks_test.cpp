@@ -91,11 +91,36 @@ TEST(Marks, APollAsksNoWitnessUntilSomethingChanges) {
         EXPECT_EQ(poll().marks.size(), count);
       }
       expect_rest();
+      ASSERT_TRUE(add(stage, name, "unseen"));
+      for (NodeId node = 0; node < kNodes; ++node) stage.world.weather.without_quorum.insert(node);
+      EXPECT_EQ(code_of(catalog::read_marks(stage.directory(), name, cursor)), Code::unavailable);
+      stage.world.weather.without_quorum.clear();
+      stage.clock.sleep(10s);
+      EXPECT_EQ(poll().marks.size(), 1);
+      expect_rest();
       stage.ingest(name);
       EXPECT_EQ(poll().version, 2);
       expect_rest();
       ASSERT_TRUE(stage.directory().remove(name));
       EXPECT_EQ(code_of(catalog::read_marks(stage.directory(), name, cursor)), Code::not_found);
+    }
+  });
+}
+
+TEST(Marks, PollsThatShareAReadGetAnswersOfTheirOwn) {
+  play_marked([](Stage& stage) {
+    stage.ingest("b");
+    stage.clock.sleep(10s);
+    std::map<std::string, std::string> cursors;
+    for (const char* name : {"a", "a", "b", "b"})
+      cursors[name] = catalog::read_marks(stage.directory(), name, cursors[name])->cursor;
+    ASSERT_TRUE(add(stage, "b", "new"));
+    std::vector<std::unique_ptr<Thread>> readers(12);
+    for (std::size_t k = 0; k < readers.size(); ++k) {
+      readers[k] = stage.admin.process.spawn([&, k] {
+        const std::string name = k % 2 == 0 ? "a" : "b";
+        EXPECT_EQ(catalog::read_marks(stage.directory(), name, cursors[name])->marks.size(), k % 2);
+      });
     }
   });
 }

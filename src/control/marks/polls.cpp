@@ -1,34 +1,45 @@
 #include "control/marks/polls.h"
 
+#include <algorithm>
+
 #include "control/names/names.h"
 
 namespace microtome::control {
 namespace {
 
 constexpr std::size_t kMostScans = 8192;  // Beyond that, all are forgotten.
+constexpr Duration kPace = 50ms;  // A poll holds a thread of its gateway and one of its node while it waits.
 
-Result<MarkPolls::Revisions> as_they_are(const Context& context, MarkPolls::Revisions rows) {
+std::vector<Result<bool>> unchanged(const Context& context, std::span<const MarkPolls::Revisions> polls) {
+  MarkPolls::Revisions now;
   std::vector<std::string> keys;
-  for (auto& [key, modified] : rows) {
-    keys.push_back(key);
-    modified = 0;
+  for (const auto& rows : polls) {
+    for (const auto& [key, modified] : rows) {
+      if (now.emplace(key, 0).second) keys.push_back(key);
+    }
   }
-  for (const catalog::Entry& entry : MT_TRY(context.kv.read_keys(keys))) rows[entry.key] = entry.modified;
-  return rows;
+  const auto entries = context.kv.read_keys(keys);
+  // Many long rows may not fit one reply, so each of several polls is left to a reading of its own.
+  if (!entries && polls.size() > 1) return std::vector<Result<bool>>(polls.size(), false);
+  if (!entries) return {std::unexpected(entries.error())};
+  for (const catalog::Entry& entry : *entries) now[entry.key] = entry.modified;
+  std::vector<Result<bool>> answers;
+  for (const auto& rows : polls) answers.emplace_back(std::ranges::includes(now, rows));
+  return answers;
 }
 
 }  // namespace
 
-Result<catalog::MarkPage> MarkPolls::page(const Context& context, const std::string& name,
-                                          const std::string& cursor,
+MarkPolls::MarkPolls(const Context& context)
+    : context_(context), checks_(context.runtime, kPace, std::bind_front(unchanged, std::cref(context))) {}
+
+Result<catalog::MarkPage> MarkPolls::page(const std::string& name, const std::string& cursor,
                                           const std::function<Result<Reading>()>& read) {
   if (cursor.empty()) return MT_TRY(read()).page;
-  if (const std::optional<Known> known = recall(name, cursor)) {
-    const Revisions rows = MT_TRY(as_they_are(context, known->rows));
-    if (rows == known->rows && context.kv.epoch() == known->epoch) return known->page;
-  }
-  const catalog::Revision meta = MT_TRY(read_sound_meta(context)).modified;
-  const std::uint64_t epoch = context.kv.epoch();
+  const std::optional<Known> known = recall(name, cursor);
+  if (known && MT_TRY(checks_.get(known->rows)) && context_.kv.epoch() == known->epoch) return known->page;
+  const catalog::Revision meta = MT_TRY(read_sound_meta(context_)).modified;
+  const std::uint64_t epoch = context_.kv.epoch();
   Reading reading = MT_TRY(read());
   reading.rows[key::kMeta] = meta;
   // A lost sheet may come back, which writes none of these rows.

@@ -1,5 +1,5 @@
 // Answers a reader who follows a scan's marks, if nothing has changed. Reading a book takes three turns at
-// the catalog and two inquiries of witnesses, and this takes one turn. journal/polling-for-marks.md has the
+// the catalog and two inquiries of witnesses, and polls share one turn. journal/polling-for-marks.md has the
 // figures.
 #pragma once
 
@@ -9,6 +9,7 @@
 
 #include "catalog/marks.h"
 #include "control/context.h"
+#include "control/kv/batcher.h"
 
 namespace microtome::control {
 
@@ -23,9 +24,11 @@ class MarkPolls {
     Revisions rows;
   };
 
+  explicit MarkPolls(const Context& context);
+
   // The page after the cursor. It calls `read` unless that cursor ended the scan's last reading, whose rows
   // are as they were, in a catalog that has not been put back or rebuilt since.
-  Result<catalog::MarkPage> page(const Context& context, const std::string& name, const std::string& cursor,
+  Result<catalog::MarkPage> page(const std::string& name, const std::string& cursor,
                                  const std::function<Result<Reading>()>& read);
 
  private:
@@ -36,6 +39,8 @@ class MarkPolls {
   std::optional<Known> recall(const std::string& name, const std::string& cursor);
   void keep(const std::string& name, Known known);
 
+  const Context& context_;
+  Batcher<Revisions, Result<bool>> checks_;  // Whether the rows are as they were.
   std::mutex mutex_;
   std::map<std::string, Known> known_;
 };

@@ -60,8 +60,8 @@ class Service {
     const auto in = fields.get<catalog::ReadMarks>();
     const std::string name = MT_TRY(permitted_name(who, in.name));
     if (in.ids.size() > catalog::kMostMarkChanges) return catalog::too_many_marks();
-    catalog::MarkPage page = MT_TRY(
-        polls_.page(context_, name, in.ids.empty() ? in.since : "", [&] { return read_page(name, in); }));
+    catalog::MarkPage page =
+        MT_TRY(polls_.page(name, in.ids.empty() ? in.since : "", [&] { return read_page(name, in); }));
     if (!page.marks.empty())
       wire::audit_reading(who, fmt::format("read the marks of {} version {}", dump(name), page.version));
     page.you = who.name;
@@ -229,7 +229,7 @@ class Service {
 
   const Context& context_;
   Library library_;
-  MarkPolls polls_;
+  MarkPolls polls_{context_};
   MarkTurns turns_;
 };
 
