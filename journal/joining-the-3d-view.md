@@ -59,6 +59,19 @@ On sixty separate machines of four cores, one run with a real 60 GB phantom gave
 
 The target of 15 frames a second on four nodes is missed by translucent views that fill the picture, at 10 to 12, and by zoomed ones, at 6. A moving view is coarse, which is the first row.
 
+One later run on such a guest had the flag, the new presets and the quicker look-up. Ranges are over three turns of 20 frames, and the other cells are one turn.
+
+| Scan, pixels | Bone | Skin | Translucent | That, with whole steps | Maximum |
+|---|---|---|---|---|---|
+| The CT, whole | 5 | 5 | 16 to 17 | | 9 |
+| The head fills the picture | 25 | 26 | 79 to 86 | 61 to 72 | 23 |
+| Zoomed in | 39 | 43 | 126 to 168 | 98 to 114 | 26 |
+| Zoomed in, as the pane asks while it moves: 256², at level 1 | | | | 50 to 66 | |
+| 58 GB | 50 | 36 | | 141 | 52 to 56, and at most 73 |
+
+So the slow maximum did not recur. The zoomed translucent view stays at 6 to 8 frames a second, and has 15 to 20 while the pane moves. It adds 190 to 250 million samples, which take 180 to 290 ms of a Zen 5 held to AVX2, or 45 to 72 ms on each of four.
+The busiest node had 1.2 times the mean over a lap, and more in one frame, since eight cubes hold most of such a view and level 1 has no more. Fifteen a second needs about twice the cores, or cubes that are shared out for each frame among both holders.
+
 In a profile of warm maxima, 43% of the nodes' time went into decoding the peaks' blobs, and 23% into casting. Keeping them unpacked would take about twice the memory, and the target is met.
 
 A view ends as soon as the cubes in front hide the rest. Zoomed into the phantom, by turns three times, that spared 23 to 26% of skin's extents and 4 to 9% of bone's. The times were within the noise of a busy machine.
@@ -76,4 +89,27 @@ Sixteen viewers of `tenth` shared those 24 nodes with clients that asked for 102
 | One maximum, which first reads the scan | 23.4, 21.2, 112 with 2 slices dropped or failed | +35% |
 
 The target is 20%. The median wait rose by 1 to 2 ms in all but the last run, in which it doubled. The host kept the guest waiting for 51 vCPU-seconds at some time in these runs, and we do not know whether that was it.
-We did not find what the first maximum costs the viewers. It keeps the modelled disks of 100 MB/s busy, and a computed disk also makes its bytes on a thread of ordinary priority.
+
+### What the first maximum costs
+
+It keeps the modelled disks of 100 MB/s busy, so we blamed them. On a simulated disk, a flood of bulk reads makes a jump of 12 ms take 32% longer, which is just what was measured. Two changes to the scheduler remove that:
+
+| Scheduler | The jump | Bulk reads done |
+|---|---|---|
+| As it is | +32% | 8,084 |
+| Bulk work that had the idle disk owes its share, so it does not interrupt a burst | +23% | 8,088 |
+| A disk that reads ahead for viewers has one bulk read at a time | +16% | 5,990 |
+| Both | +3% | 5,980 |
+
+But the match was chance. On the 24 nodes, by turns twice, these are the viewers' waits in ms, with the phases of the last node in the slowest 1%:
+
+| Beside | Median | p99 | On disk | Queued for the serving thread |
+|---|---|---|---|---|
+| Nothing | 10.1, 10.3 | 19.5, 19.3 | 4.8, 6.0 | 4.9, 5.3 |
+| A first maximum | 12.8, 12.6 | 25.5, 25.0 | 7.7, 5.5 | 14.4, 14.3 |
+| That, with both changes | 11.9, 11.9 | 26.4, 23.8 | 5.0, 4.3 | 16.3, 13.4 |
+
+The p99 rose by 30% either way, and no slice failed. So the changes were left out: they gain nothing there, and would slow ingests and repair beside viewers.
+
+The wait is for the serving thread. In a node's first pass over 3.6 GB, that thread used 2.0 s of CPU and the threads for rays 1.6 s. It completes each read, checks its CRC and copies the blob, all at a slice's priority, and with computed disks it also makes the bytes, as a real disk would not.
+The cure would be to read the pass through a port on a thread of low priority. That is not built, and we have no figure with real disks.

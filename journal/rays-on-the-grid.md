@@ -19,7 +19,7 @@ Nothing is gathered, and 31 lanes of 32 work. The client then resamples the rays
 It gives up perspective. It also never casts fewer rays than voxels, so a zoomed-out view needs a level.
 
 Voxels of every type first become 14-bit *tones*, so there is one kernel. Clamping them to the curve's own range would have moved surfaces and flattened gradients, so they reach 3.5 ranges beyond each end. The curve has 64 knots, which one permute looks up.
-Without AVX-512, each lane loads its whole entry and the entries are transposed.
+Without AVX-512, each lane loads its entry from a table of all tones, and the entries are transposed.
 
 ## Why the cubes are in the definition
 
@@ -54,6 +54,16 @@ Cells are the range of three turns.
 
 The worst turns of an earlier run, before the client's changes below, were 6.5 against VTK and 6.3 against OSPRay. Only we were held to AVX2 in the last four rows. 777³ is the size of level 2 of a 60 GB scan.
 
+With the present presets and look-up, on a Zen 5 whose load was 35 to 100, these are VTK's CPU over ours, and then OSPRay's:
+
+| Scan, step | Bone | Skin | Translucent | Maximum |
+|---|---|---|---|---|
+| As scanned, ½ | 12 to 19; 12 to 15 | 9.6 to 17; 8.0 to 12 | 47 to 58; 34 to 65 | 72 to 86 |
+| 512³, 1 | 15 to 19; 8.5 to 13 | 10 to 13; 8.0 to 9.9 | 56 to 71; 39 to 61 | 30 to 38 |
+| 512³, 1, AVX2, from the side | 11 to 14; 7.8 to 9.6 | 7.6 to 8.4; 5.4 to 5.9 | 39 to 52; 22 to 30 | 30 to 33 |
+
+A first run gave OSPRay only 2.7 to 7.9 for bone and skin. An opacity of 1 had become an infinite density, and it drew nothing. The script now stops if the pictures differ.
+
 Mean opacities were within 0.9 of 255 of both peers', and nearest maxima within 2.6. The sampling is equal, but the shading is not: both peers shade each sample, and we shade each cell of eight voxels.
 
 ## Shading
@@ -67,10 +77,38 @@ An extent shares only one sheet with its neighbour, so a wider gradient would dr
 | That, with weak gradients fully lit | Bright false lines on a head rest one voxel thick, where a cell straddles the ridge |
 | **That, with weak gradients half lit, up to about 3% of the curve's range** | Those lines are faint, and clipped soft tissue is even |
 
-We saw no seams between extents or cubes. These faults remain:
+We saw no seams between extents or cubes. Bone on a clipped face is mottled, since it is lit by its own gradient and not by the face's.
 
-- Skin seen straight along an axis has faint rings at half steps, and plain ones at whole steps. VTK has almost none, and OSPRay has stronger ones.
-- Bone on a clipped face is mottled, since it is lit by its own gradient and not by the face's.
+## Rings
+
+Skin seen along an axis had faint rings at half steps. We blamed the gradient of a cell, which would have meant a new definition. But VTK drew the same rings from the side, and a steeper curve removed them in both.
+The first presets let some light through an edge, into tissue whose gradient is weak or points elsewhere. How much gets through depends on where the edge lies between two samples, so the surface's contour lines showed.
+A colour that changes within the edge does the same, and drew brown rings on bone once it was opaque.
+
+Cells are ours / VTK's with the same curve, at 3 to 5 pixels a voxel. They are the roughness of a smooth patch: the deviation of the difference between Gaussian blurs of 1 and 4 pixels, in percent of the mean.
+The forehead has real ridges, from the scan's slices. The ball is made of layers with edges of σ = 0.5 voxels, and noise.
+
+| Opacity at Hounsfield units | Forehead | Temple | Temple, whole steps | Ball, along an axis | Ball, oblique |
+|---|---|---|---|---|---|
+| Skin: 0 at −600, 0.85 at −300, 0.97 at 200 | 1.85 / 1.65 | 1.39 / 1.56 | 2.65 / 2.45 | 0.64 / 1.97 | 1.19 / 1.99 |
+| 1 at −300 | 1.73 / 1.53 | 0.50 / 0.73 | 2.56 / 2.07 | 0.65 / 1.43 | 0.85 / 1.16 |
+| **1 at −450** | 1.44 / 1.49 | 0.39 / 0.60 | 1.72 / 1.63 | 0.58 / 1.60 | 0.55 / 0.85 |
+| Bone: 0 at 150, 0.6 at 320, 0.97 at 900, in two colours | 4.06 / 2.83 | 0.93 / 0.88 | 1.67 / 1.33 | 0.90 / 0.91 | 0.66 / 1.03 |
+| **1 at 320, in one colour** | 2.24 / 2.22 | 0.30 / 0.52 | 0.33 / 0.65 | 0.97 / 0.75 | 0.57 / 0.46 |
+| 1 at 450 | 3.10 / 2.55 | 0.25 / 0.43 | 0.60 / 0.65 | 0.71 / 0.75 | 0.41 / 0.46 |
+| 1 at 600 | 4.38 / 3.05 | 0.25 / 0.44 | 1.26 / 0.81 | 0.53 / 0.72 | 0.35 / 0.58 |
+
+So the definition stayed, and the presets changed. What is left:
+
+- On a very sharp edge, the first cell that a ray meets has a gradient that is a little off. The ball shows that as faint rings, in VTK too. Our first test measured them on a ball without noise, and found the new skin no better.
+- Whole steps still draw rings on skin, in both. Only a moving view takes them.
+- `translucent` draws faint rings on the ball's thin shell, where VTK has specks. On the head we saw none that VTK lacks.
+- Our facets are plainer than VTK's at 5 pixels a voxel. Blending the cells' light would stop at each extent's face, and draw seams. That was not built.
+
+## A maximum's white
+
+Without Hounsfield units, a maximum spanned the display window. That leaves out one voxel in 200, and a ray meets hundreds. So a head MRI was nearly all white, and a scan of noise around 26 with a fibre of 250 had a median pixel of 255.
+The tests of fibres had all given a curve of their own. The preset now reaches twice the window's width, or to the type's greatest value.
 
 ## Each change by itself
 
@@ -86,6 +124,18 @@ Separate runs differed by 30%, and misled us about the last row. So variants ran
 
 At 4.7 pixels a voxel, lighting each cell took 0.66 to 0.70 of the time, in separate runs. Before it, that view of skin was only 4.8 times quicker than either peer, and after it 6.5. The word code's `left` predictor changed the bytes by −5% to +4%.
 On the client, mixing pixels in vectors took the resampling from 9.5 to 6.8 ms. Fetching a line's rays while it is decoded, and clearing the picture once, took the fold from 13.4 to 10.9.
+
+With AVX2, the loop that looks up and adds took 64% of a translucent view's march. These variants ran at once on one core of a Zen 5, for the 640³ head zoomed in at 512². Cells are its CPU over that of the first form, from three sides.
+
+| Look-up | CPU |
+|---|---|
+| A shuffle among eight knots, for a row whose knots are that close. Dropped | 0.99 to 1.00 |
+| The list of rows stores their knots, so the loads wait for no store | 0.66 to 0.81 |
+| That, with the shuffle chosen once for a strip. Dropped, as a second path for little | 0.65 to 0.74 |
+| That, with separate loops for looking up and adding. Dropped | 0.68 to 0.77 |
+| **The list stores the tones, and a table of 16 KB has every tone's entry** | 0.73 to 0.78, in the turn in which storing the knots gave 0.78 to 0.81 |
+
+The first guess was that shuffles were the limit, and it was the length of the chain. With AVX-512 nothing changed.
 
 ## The roofline
 

@@ -175,7 +175,7 @@ class Ospray:
     def aim(self, shot: Shot) -> None:
         values = np.linspace(-1024, 3071, 4096)
         opacity, *colour = (np.interp(values, shot.curve[:, 0], column) for column in shot.curve.T[1:])
-        density = -np.log1p(-opacity)
+        density = -np.log1p(-opacity.clip(max=1 - 1e-9))  # Even a short step is then opaque.
         curve = self.make(
             "TransferFunction",
             b"piecewiseLinear",
@@ -260,6 +260,8 @@ def compare(
         pictures.append(peer.picture())
         ratios = np.round(np.array(times[name]) / times["ours"], 1)
         apart = np.abs(pictures[-1][..., 3].astype(int) - pictures[0][..., 3]).mean()
+        if apart > 8:
+            raise SystemExit(f"{name} drew another picture, so its times mean nothing")
         print(
             f"  {name} {times[name]}, over ours {ratios}; mean opacity apart {apart:.2f} of 255", flush=True
         )
