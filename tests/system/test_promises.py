@@ -29,7 +29,8 @@ def check_promises(tmp_path, *options, script="run.py"):
 
 
 def test_the_promises_hold_from_outside(tmp_path):
-    check_promises(tmp_path)
+    """The runs with outages and with splits have scans too small for cubes."""
+    check_promises(tmp_path, "--cubes")
 
 
 def test_the_promises_hold_through_outages_with_tls(tmp_path):
