@@ -73,7 +73,45 @@ Warm slices are no slower. **On idle hard disks, the first slice of a scan of up
 `benchmarks/small_scans.py --series 500` ran three times, alone on a machine of 32 cores, with the limit on disks in force. A series makes **12 files**, which meets that aim. **The other two are missed**: 51 to 55 series a second, at 218 to 229 ms of CPU.
 By turns, 3a3b994d gave 55 to 61 a second at 200 to 240 ms. Nothing on this path was meant to differ between them, and we do not know why the later build is about 7% slower. On four cores the same work takes 126 to 140 ms.
 
-The import's own CPU doubles on the larger machine, from 40 ms to 80. Its 32 jobs share two arenas of the allocator, which is a suspect that we have not tested.
+The import's own CPU doubles on the larger machine, from 40 ms to 80. Its 32 jobs share two arenas of the allocator, which [costs about 13 ms](#where-the-time-goes). 3a3b994d had that limit too, so it cannot explain the 7%.
 
 A trace on four cores counted 20 requests to etcd for a series, and about 120 calls, with the cluster's own at rest. Of the requests, about 6 are for the holders' checks that the ingest is still pending, and 2 read the members. The calls include 25 for ranks, 21 pings and 14 greetings.
 We had a voter read only the one pending key. That broke `SlowCatalog.TheNodesOfManyIngestsShareTheirReads`, so it was dropped untimed.
+
+## Where the time goes
+
+These are single imports of 500 series on a quiet machine of 32 cores. The cluster is in tmpfs unless the row says otherwise.
+
+| | CPU in ms: import, nodes, etcd | Series a second | The import's peak, MB |
+|---|---|---|---|
+| Two arenas, as it is | 68, 63, 52 | 92 | 287 |
+| 8 arenas | 55, 70, 61 | 95 | 426 |
+| 256 arenas | 55, 67, 54 | 95 | 1,018 |
+| 32 arenas, as in the rows below | 55, 63, 51 | 94 | 513 |
+| etcd with `GOMAXPROCS=4` | 57, 68, 55 | 89 | 566 |
+| etcd with `GOGC=400` | 54, 62, 45 | 94 | 424 |
+| Threads' stacks kept for reuse | 50, 69, 58 | 97 | 413 |
+| 64 jobs, and a budget of 2,400 MB | 62, 62, 44 | 106 | 610 |
+| **The cluster on the machine's disk** | 56, 77, 63 | 64 | 388 |
+
+No setting was kept. More arenas gain 3% of the rate and take an import of large scans [past its budget](importing.md#speed-and-memory). `GOGC` would multiply the memory of a large catalog.
+The disk matters most, so the earlier 51 to 55 may have been on one. That run did not say.
+
+On four cores, where a series takes 128 ms, a profile with call stacks gave these parts.
+
+| Part | ms |
+|---|---|
+| etcd's three members | 37 |
+| The nodes' requests to etcd, in libcurl | 7 |
+| The nodes' writes of segments, notes and records | 7 |
+| The nodes' other work: calls, JSON, waking threads | 42 |
+| The import's coding and sending of voxels | 12 |
+| Its reading of 40 DICOM headers, twice | 6 |
+| The rest of the import | 16 |
+
+**The aim of 100 ms stays missed, and 100 a second is only near with disks in memory.** The voxels take about a fifth of the CPU. Most of the rest follows from ten calls to the catalog for a series, one after another:
+five searches, a listing, the name's state, and the ingest's beginning, widening and commit. Each passes up to three barriers, and the holders ask four times whether the ingest is pending.
+Halving that needs one call that files a whole series, or a batch of them. That is a new protocol on the path that keeps purged scans out, and was not built.
+
+Two small parts were cut. The listing is now left out if the name has never had a version, and a path is hashed once for all open volumes, which took that check from 1.4 ms to 0.9.
+By turns on four busy cores, a series took 139, 134 and 150 ms with them, and 156, 137 and 124 without, so their gain is within the noise.

@@ -50,9 +50,12 @@ The scan is 604 MB of noise in 1,152 chunks of 64³. Each row is three turns wit
 | Zarr 3, 64 chunks a shard | 25.69, 25.19, 25.47 | 25.21, 25.26, 25.61 | 1.01 | 19 | 1,179 |
 | N5 | 24.54, 24.52, 24.52 | 25.53, 25.73, 25.79 | 1.05 | 1,153 | 1,160 |
 | Precomputed | 24.51, 24.59, 24.52 | 25.86, 25.54, 25.38 | 1.06 | 1,153 | 1,160 |
-| Zarr 2 from the tests' own web server | 24.46, 24.52, 24.50 | 29.09, 29.06, 27.83 | 1.19 | 1,153 | 3,467 |
+| Zarr 2 from the tests' own web server, which hashes a file for each HEAD | 24.46, 24.52, 24.50 | 29.09, 29.06, 27.83 | 1.19 | 1,153 | 3,467 |
+| The same, with an ETag from the file's time and size, as real servers have | 24.56, 24.54, 24.51 | 27.42, 27.31, 27.31 | 1.12 | 1,153 | 3,467 |
 
-The aim was 1.1 times the read and 1.05 requests a chunk. A web server misses both, by its two HEADs a chunk.
+The aim was 1.1 times the read and 1.05 requests a chunk. **A web server misses both, by its two HEADs a chunk.** The step from 1.19 to 1.12 mended the benchmark, and not the product.
+By the server's log, the metadata takes 0.6 s, the first HEADs 1.1, the chunks 24.3, and the last HEADs 0.9. Twice as many connections should meet the first aim, but a small server may have only about 150 for everybody.
+The second aim needs both looks dropped, and with them the safety of a resumed ingest and the check for a slow writer.
 
 On that link, one run each from the tests' own server took 7.2 s for a raw file of 157 MB, 7.1 for a TIFF and 7.6 for 300 DICOM files. Their bytes alone take 6.3 s.
 
@@ -62,9 +65,35 @@ On that link, one run each from the tests' own server took 7.2 s for a raw file 
 | Ten times as deep | 441, 439 | 336 |
 | Ten times the size, with four times the plane | 545, 542 | Not run |
 
-We did not find why the bucket's peak rises by more than the disk's. It does not follow the number of chunks: through 34,560 constant chunks, or 18 GB, the process held 241 MB after 5 s and 259 MB at the end. The spool stayed near 1 GB.
+[Most of that rise was holes in the heap](#holes-in-the-heap). It does not follow the number of chunks: through 34,560 constant chunks, or 18 GB, the process held 241 MB after 5 s and 259 MB at the end. The spool stayed near 1 GB.
 
 To judge absent chunks, the next level's were first fetched one at a time. A ball that leaves out 2,699 of 4,096 chunks took 8.4 to 8.5 s, and takes 3.5 to 3.8 s now that they are fetched together.
+
+### Holes in the heap
+
+Uncompressed chunks peaked at 279 MB, and at 289 when ten times as deep. Blosc's peaked at 312 and 425. With every block of over 64 KiB mapped afresh they took 213 and 233, so the rest was free memory that glibc kept.
+
+| Tried, at ten times the depth | Peak, MB |
+|---|---|
+| Nothing | 425 |
+| One arena. We had suspected the 64 fetching threads | 370 |
+| Blocks of over 1 MiB mapped afresh, as in a node | 363 |
+| Blocks of over 64 KiB mapped afresh, which took 14 s where the others took 9 or 10 | 233 |
+| `posix_memalign` replaced by `malloc`, only to test the cause | 307 |
+| **The thread's cache of small blocks filled before each call of Blosc** | 331 |
+
+Blosc takes an aligned buffer for each chunk, and glibc 2.36 cannot use it again once the scraps at its ends are in the thread's cache (its bug 30723). The remedy sets nothing for the process, so it serves Python too.
+These are Blosc chunks of 8-bit noise from the tests' own S3 server, with no limit on the rate. The last two runs of each cell were by turns.
+
+| Peak in MB, of a budget of 1,000 | Before | Now |
+|---|---|---|
+| 768² × 256 | 312, 358, 352 | 288, 278, 291 |
+| Ten times as deep | 425, 532, 517 | 331, 349, 330 |
+| Ten times the size, with four times the plane | 565 | 490 |
+| 4096² × 128 | Not run | 716 |
+
+**Memory now levels off with depth, but still grows with the plane.** The deep scan's peak rose by at most 6 MB in the second half of its run. A heap profile of the third row has 147 MB in the rings of planes from which
+the lower levels are made, and 125 in decoded chunks. The rings grow with the plane up to half of the budget, and then go to temporary files.
 
 ## Python's arrays
 

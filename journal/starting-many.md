@@ -39,3 +39,20 @@ The two nodes used 4.3 and 7.6% of a core at rest, and 8.3 and 9.5% at one inges
 That is also all the seeks of a hard disk. Each now counts as 128 KiB. The CPU was not measured again.
 
 A new controller loaded these 100,000 scans in 2.7 and 3.4 s. That load is unchanged, so a million would take about 30 s, against an aim of 10.
+
+## Beside an empty node
+
+Two clusters of two nodes with two disks each ran in tmpfs, on four cores of a guest at a load of 50 to 130. One was empty, and each node of the other held 100,000 planted versions.
+Commands went to them by turns, as in `benchmarks/crowded_node.py`, but both stayed up, and the timing began 20 s after the first audit. Cells list three turns.
+
+| | Empty | 100,000 versions | Aim |
+|---|---|---|---|
+| Node 0's CPU at one ingest a second, % of a core | 3.8, 4.2, 4.6 | 6.1, 5.7, 7.2 | 5, **missed** |
+| A 5 MB ingest, median ms | 171, 90, 99 | 188, 100, 104 | 1.2 times, met |
+| `status`, median ms | 46, 50, 47 | 73, 75, 76 | 1.2 times, **missed** |
+
+The benchmark itself restarts each cluster and waits only 5 s. It gave the crowded one 5.3 to 6.6% of a core, ingests of 118 to 326 ms and a `status` of 92 to 103. The empty one had 3.4 to 5.2%, 89 to 269 ms and 36 to 73.
+
+An empty node's ingests nearly use up the aim for CPU. The only part of the nodes' profile that follows the archive is the scrub of notes, at about 0.6% of a core each.
+The rest seems to be in etcd, whose busier member took 88 ms of CPU for an ingest and a `status`, more than both nodes together. This catalog had just been rebuilt, so etcd's index still had 100,000 deleted keys under `change/`,
+which the controller reads for each `status`. That is a suspect, and we did not measure again after a compaction.
