@@ -110,7 +110,7 @@ On four cores, where a series takes 128 ms, a profile with call stacks gave thes
 | The rest of the import | 16 |
 
 **The aim of 100 ms stays missed, and 100 a second is only near with disks in memory.** The voxels take about a fifth of the CPU. Most of the rest follows from ten calls to the catalog for a series, one after another:
-five searches, a listing, the name's state, and the ingest's beginning, widening and commit. Each passes up to three barriers, and the holders ask four times whether the ingest is pending.
+five searches, a listing, the name's state, and the ingest's beginning, widening and commit. Most pass several barriers, and the holders ask four times whether the ingest is pending.
 Halving that needs one call that files a whole series, or a batch of them. That is a new protocol on the path that keeps purged scans out, and was not built.
 
 Two small parts were cut. The listing is now left out if the name has never had a version, and a path is hashed once for all open volumes, which took that check from 1.4 ms to 0.9.

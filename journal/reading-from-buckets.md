@@ -92,7 +92,7 @@ These are Blosc chunks of 8-bit noise from the tests' own S3 server, with no lim
 | Ten times the size, with four times the plane | 565 | 490 |
 | 4096² × 128 | Not run | 716 |
 
-**Memory now levels off with depth, but still grows with the plane.** The deep scan's peak rose by at most 6 MB in the second half of its run. A heap profile of the third row has 147 MB in the rings of planes from which
+**Memory now levels off with depth, but still grows with the plane.** The deep scan's peak rose by at most 6 MB in the last two fifths of its run. A heap profile of the third row has 147 MB in the rings of planes from which
 the lower levels are made, and 125 in decoded chunks. The rings grow with the plane up to half of the budget, and then go to temporary files.
 
 ## Python's arrays
