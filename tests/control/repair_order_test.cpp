@@ -67,5 +67,31 @@ TEST(RepairOrder, QuickTakersRunAheadWhileTheOldestMovesEnd) {
   });
 }
 
+// Versions share a node's tickets, so among thousands of trims one now and then voids another's.
+TEST(RepairOrder, ATrimThatAnotherClaimHasVoidedIsNoFailure) {
+  play(5, [](Stage& stage) {
+    stage.start_all();
+    const catalog::ScanRecord record = stage.ingest("a");
+    auto& handler = stage.world.machines[0].running->methods.at("holdings.trim").handler;
+    int trims = 0;
+    handler = [&trims, real = handler](const wire::Principal& who,
+                                       wire::Message in) -> Result<wire::Message> {
+      if (++trims == 1) return fail(Code::conflict, "a later claim has voided this trim");
+      return real(who, std::move(in));
+    };
+    Machine& machine = stage.world.machines[0];
+    for (const ExtentId extent : share_of(record, record.layout, 1))
+      machine.disks.extents[record.id()].insert(extent);
+    ++machine.loss_stamp;
+    for (int tick = 0; tick < 1000 && trims < 2; ++tick) {
+      stage.clock.sleep(200ms);
+      if (trims == 1) EXPECT_EQ(stage.status().at("repair").at("failing"), 0);
+    }
+    stage.clock.sleep(5s);
+    EXPECT_EQ(trims, 2);
+    EXPECT_EQ(machine.disks.extents.at(record.id()).size(), share_of(record, record.layout, 0).size());
+  });
+}
+
 }  // namespace
 }  // namespace microtome::sim

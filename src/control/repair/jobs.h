@@ -39,9 +39,10 @@ class Jobs {
   Result<> replicate_again(const std::string& name);
   Result<> trim(const ControllerJob& job);
   // Returns the nodes whose trim has succeeded. Fails as `superseded` once one of the `holders` is lost or
-  // lacks extents. If some were `short_of_copies` at the start, only a change in those counts.
+  // lacks extents. If some were `short_of_copies` at the start, only a change in those counts. Counts in
+  // `busy` the nodes at which another claim has voided the trim.
   Result<NodeSet> await_trims(wire::Calls& calls, const catalog::ScanRecord& record, const NodeSet& holders,
-                              bool short_of_copies);
+                              bool short_of_copies, std::size_t& busy);
   Result<> end_overdue(const ControllerJob& job);
   Result<> end(const Grounds& grounds);
   Result<> end_deleted(const Grounds& grounds);

@@ -67,7 +67,7 @@ Result<> Jobs::trim(const ControllerJob& job) {
   for (const NodeId node : nodes)
     calls.start(context_.view.get()->peer(node), ClaimVersion::kMethod, ClaimVersion(job.id), kClaimTime);
   std::map<NodeId, std::uint64_t> tickets;
-  std::size_t busy = 0;  // With an earlier trim.
+  std::size_t busy = 0;  // With another trim.
   while (const auto answer = calls.next()) {
     if (const auto claim = Context::reply_as<Claim>(*answer)) tickets[answer->peer.id] = claim->ticket;
     busy += !answer->fields && answer->fields.error().code == Code::overloaded ? 1 : 0;
@@ -114,7 +114,7 @@ Result<> Jobs::trim(const ControllerJob& job) {
                               tickets.at(node)};
     calls.start(view->peer(node), "holdings.trim", request, kDiskTime);
   }
-  NodeSet trimmed = MT_TRY(await_trims(calls, record, holders, !unconfirmed.ids.empty()));
+  NodeSet trimmed = MT_TRY(await_trims(calls, record, holders, !unconfirmed.ids.empty(), busy));
   for (const NodeId node : copies.with_spares_of(unconfirmed)) trimmed.erase(node);
   audit_.with([&](Mirror& mirror) {
     mirror.scan(job.subject).trimmed = job.circumstances;
@@ -133,7 +133,7 @@ Result<> Jobs::trim(const ControllerJob& job) {
 
 // A trim can take many minutes, and no other job of its version runs meanwhile.
 Result<NodeSet> Jobs::await_trims(wire::Calls& calls, const catalog::ScanRecord& record,
-                                  const NodeSet& holders, bool short_of_copies) {
+                                  const NodeSet& holders, bool short_of_copies, std::size_t& busy) {
   const auto missing = audit_.with([&](Mirror& mirror) { return mirror.scan(record).missing; });
   const auto needs_repair = [&] {
     return present(holders) != holders || audit_.with([&](Mirror& mirror) {
@@ -145,6 +145,7 @@ Result<NodeSet> Jobs::await_trims(wire::Calls& calls, const catalog::ScanRecord&
   while (calls.in_flight() > 0) {
     if (const auto answer = calls.next(context_.runtime.now() + kTrimCheck)) {
       if (answer->fields) trimmed.insert(answer->peer.id);
+      busy += !answer->fields && answer->fields.error().code == Code::conflict ? 1 : 0;
     } else if (needs_repair()) {
       return overtaken();
     }
