@@ -141,6 +141,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [Undoing, protecting, renaming and correcting](undoing-and-renaming.md)
 - [Grounds for deleting](grounds-for-deleting.md)
 - [Scheduling repair by its takers](scheduling-repair-by-takers.md)
+- [The order of a repair: viewed scans first, and takers that run ahead](the-order-of-a-repair.md)
 - [Rationing a repair](rationing-a-repair.md)
 - [Shedding copies for a repair](shedding-for-a-repair.md)
 - [Erasing purged attributes from etcd's files](erasing-purged-attributes.md)
@@ -239,6 +240,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 
 These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
 
+- [A rack's repair, to its end](runs/a-repair-to-its-end.md)
 - [A repair and a crowd on sixty machines](runs/a-repair-on-sixty-machines.md)
 - [The whole archive, at its true counts](runs/the-whole-archive.md)
 - [Crowds, a surge and a 3-D view on sixty machines](runs/crowds-on-sixty-machines.md)

@@ -65,7 +65,7 @@ the repair. A node's absences add up, less the time between them, so one that is
 | Nothing more can be done for a version | It is left alone until a node or a disk changes, or for five minutes |
 | A job fails | It is tried again within 11 s, after all jobs that have not failed |
 
-Up to 48 versions move at a time, and [a node copies for 16 small ones or 8 large ones at once](scheduling-repair-by-takers.md). Each gives up its turn after a minute, or sooner on busy nodes. Those with the most holders short of copies go first, and then the smallest.
+Up to 128 versions move at a time, and [a node copies for 16 small ones or 8 large ones at once](scheduling-repair-by-takers.md). Each gives up its turn after a minute, or sooner on busy nodes. Those with the most holders short of copies go first, and then the smallest. [Viewed scans and the oldest repairs](the-order-of-a-repair.md) have rules of their own.
 
 Repair gives way to viewers. Disks serve slices first, and a node that is cutting tiles copies as fast as keeps its
 machine 60% busy, and at least at 10 MB/s for each of its threads.

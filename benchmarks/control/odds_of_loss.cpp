@@ -33,7 +33,7 @@ struct Options {
   double extent_kb = 31;
   double disks_percent = 2;
   double nodes_percent = 5;
-  double taker_mb_s = 40;
+  double taker_mb_s = 56;
   double scans_s = 130;
   double slack = 1.2;
 };
