@@ -30,11 +30,11 @@ On [240 machines at 45 TB](runs/the-whole-archive.md#the-repair), a third of a r
 |---|---|---|---|---|---|---|---|
 | 240 nodes and 45 TB, at 56 MB/s | Before | With the rest | 8.9 | 17.1 | 25.2 | 366 of 3,107 | 36 |
 | | All the changes | 4.5 | 5.8 | 12.3 | **18.1** | 1,079 of 4,095 | 11 |
-| 60 nodes and 11 TB, at 40 MB/s | Before | With the rest | 5.7 | 12.4 | 18.0 | 213 of 1,023 | |
-| | All but giving way | 5.4 | 6.5 | 13.5 | 22.8 | 301 of 945 | |
-| | All the changes | 5.5 | 5.6 | 12.3 | 18.6 | 449 of 1,021 | |
+| 60 nodes and 11 TB, at 40 MB/s | Before | With the rest | 5.7 | 12.4 | 18.0 | 213 of 1,023 | 2 |
+| | All but giving way | 5.4 | 6.5 | 13.5 | 22.8 | 301 of 945 | 4 |
+| | All the changes | 5.5 | 5.6 | 12.3 | 18.6 | 449 of 1,021 | 2 |
 
-So on 60 nodes, where 128 moves are enough for all takers, the changes only bring the viewed scans forward. Doing that alone costs four minutes, which giving way wins back. On 240 they save seven.
+So on 60 nodes, where 128 moves are enough for all takers, the changes only bring the viewed scans forward. Without giving way the run took four minutes longer, perhaps partly by chance. On 240 they save seven.
 The rule about slow sources was not measured by itself, and 56 switches of 6,000 still left spare copies, where there were 121.
 
 On 60 real machines [the repair took under 15 minutes](runs/a-repair-to-its-end.md), and viewers noticed only its first two.
@@ -57,7 +57,7 @@ What is left is flat: the kernel's writes take 11%, copies in memory 10%, socket
 
 ## The slices that failed
 
-Seventeen slices had failed as `unavailable`. Fifteen needed one node within 2 s, while it lost 65 to 80% of its time to its host. Other clients' asks took 1.3 to 1.8 s to reach it and return in those seconds, and waited under 0.1 s inside it.
+Seventeen slices had failed as `unavailable`. Fifteen needed one node within 2 s, while it lost 65 to 80% of its time to its host. Other clients' asks took 1.3 to 1.8 s to reach it and return in those seconds, and mostly waited under 0.1 s inside it.
 So it was silent for about the 1.5 s after which a request must fail, to keep the promise of 2 s. We changed nothing.
 
 The other two came from one client machine that lost 70% of its own time just then. They blamed two nodes that held up no other client for a second. We cannot tell from the records whether its packets were held up.

@@ -30,7 +30,7 @@ The nodes wrote 23 GB each on average. The 13 of the cell that lost two wrote 31
 The other cells had ended after about 8 minutes. No taker was passed over. `status` mostly took under a second, and 3 at most, and its count of extents with one copy fell at every look from 57 s on.
 
 Of the first 128 moves, which the viewed scans led, 104 ended in their first turn: half of them 96 s after the kill, and the last at 191 s. Lateness fell in the same stretch.
-One node, which lost about 60% of its time then, ended three fifths of all late slices on unstarved clients. **That is what stands in the way of 1%:** until a viewed scan has moved, a slow machine has its only copies. Three copies would avoid it.
+One node, which lost about 60% of its time then, ended three fifths of the slices that unstarved clients got late. **That is what stands in the way of 1%:** until a viewed scan has moved, a slow machine has its only copies. Three copies would avoid it.
 
 The controller's machine was 77% busy in the time that it had, where others that copied as fast were about 55%. It had been busier than those before the repair too. With 240 nodes it has four times the work, which this run does not test.
 
