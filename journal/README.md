@@ -11,6 +11,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 - [The next data path](the-next-data-path.md)
 - [Stand-ins, and crowds on whole cubes](stand-ins.md)
 - [A fixed deal, and crowds that declare themselves](a-fixed-deal.md)
+- [Crowds and slow machines](crowds-and-slow-machines.md)
 - [The unreleased speed work](the-unreleased-speed-work.md)
 - [One event library](one-event-library.md)
 - [One last break of the protocol](protocol-3.md)

@@ -30,7 +30,7 @@ With nodes of 0.7.2, and then with clients of 0.7.2, that crowd at `--step 0.1` 
 
 [Sixty real machines](runs/crowds-on-sixty-machines.md) with a crowd of 75 have one team, and so no relays. There the p90 fell from 53 and 50 ms to 41 and 38, or to 38 and 56 for a declared crowd. Under 1% were late with either design.
 
-**[On 240 real machines](runs/the-whole-archive.md#the-crowd) the simulator was wrong:** a quarter to a half of the slices were late in the second of each jump, whether the crowd declared itself or not.
+**[On 240 real machines](runs/the-whole-archive.md#the-crowd) the simulator was wrong:** a quarter to a half of the slices were late in the second of each jump, whether the crowd declared itself or not. [Slow relays were the main cause](crowds-and-slow-machines.md), and the choice of relays and lenders has changed since.
 But on the busier turn, **8% of a declared class's first second was late**, where the old design had none. Its slowest slices waited for the network of a few nodes.
 
 ## What each change gains
