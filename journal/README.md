@@ -258,6 +258,7 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [The browser, presenting, crowds and Python, as a user](runs/the-browser-crowds-and-python-as-a-user.md)
 - [A review of marks, presenting, turns and batched repair](runs/a-review-of-marks-and-presenting.md)
 - [What 0.8 costs on one machine](runs/what-0-8-costs-on-one-machine.md)
+- [The last check of 0.8.0](runs/the-last-check-of-0-8-0.md)
 - [The last check of 0.7.2](runs/the-last-check-of-0-7-2.md)
 - [Final timings on one machine](runs/final-timings.md)
 - [Performance on 24 machines](runs/24-machines.md)

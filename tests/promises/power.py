@@ -1,5 +1,5 @@
-"""Power cuts that lose what was not synced. Each node gets a file system of its own, which is shut down without
-writing its cache or its journal. That needs loop devices and `mkfs.ext4`."""
+"""Power cuts that lose what was not synced. File systems are shut down without writing their cache or their journal.
+Each disk has its own, or etcd's syncs would save its files too. That needs loop devices and `mkfs.ext4`."""
 
 import ctypes
 import fcntl
@@ -27,23 +27,27 @@ class PowerCuts(Faults):
         super().__init__(cluster, *others)
         cluster.kill_all()
         for node in self.everyone:
-            folder = cluster.node_dir(node)
-            self.image(node).touch()
-            run("mkfs.ext4", "-q", "-d", folder, self.image(node), "3G")
-            shutil.rmtree(folder)
-            folder.mkdir()
+            for folder in reversed(self.folders(node)):
+                self.image(folder).touch()
+                run("mkfs.ext4", "-q", "-d", folder, self.image(folder), "3G")
+                shutil.rmtree(folder)
+                folder.mkdir()
             self.mount(node)
         cluster.up()
 
-    def image(self, node):
-        return self.cluster.dir.with_name(f"node-{node}.ext4")
+    def folders(self, node):
+        return [self.cluster.node_dir(node), *(self.cluster.disk_dir(node, disk) for disk in range(2))]
+
+    def image(self, folder):
+        return self.cluster.dir.with_name(f"{folder.parent.name}-{folder.name}.ext4")
 
     def mount(self, node):
-        run("mount", "-o", "loop", self.image(node), self.cluster.node_dir(node))
+        for folder in self.folders(node):
+            run("mount", "-o", "loop,commit=600", self.image(folder), folder)
 
     def unmount(self, node):
         """As soon as its processes have ended."""
-        command = ["umount", self.cluster.node_dir(node)]
+        command = ["umount", "--recursive", self.cluster.node_dir(node)]
         wait_until(lambda: subprocess.call(command, stderr=subprocess.DEVNULL) == 0, what="unmounting")
 
     def kinds(self):
@@ -59,16 +63,15 @@ class PowerCuts(Faults):
                 self.unmount(node)
                 copy.rename(folder)
                 (folder / "mounts.json").unlink()  # As `status` asks of a disk that has moved.
-                self.image(node).unlink()
 
     def cut(self, nodes):
         self.cluster.pause(*nodes)
         self.cluster.collect(nodes)  # Only the audit lines of changes are promised to outlast it.
         pids = self.cluster.pids(nodes)  # Their locks cannot be read afterwards.
-        for node in nodes:
-            folder = os.open(self.cluster.node_dir(node), os.O_RDONLY)
-            fcntl.ioctl(folder, SHUT_DOWN, WITHOUT_FLUSHING)
-            os.close(folder)
+        for folder in (folder for node in nodes for folder in self.folders(node)):
+            handle = os.open(folder, os.O_RDONLY)
+            fcntl.ioctl(handle, SHUT_DOWN, WITHOUT_FLUSHING)
+            os.close(handle)
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         for node in nodes:
