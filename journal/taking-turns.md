@@ -70,3 +70,34 @@ One run's pixels were checked, coarse ones too, and one more through a gateway. 
 The strain overshoots while a surge's first slices are read, and then swings. Two things are untried: telling the strain in a pong, so that a newcomer's first picture is coarse, and counting the voters, so that it falls as soon as they leave.
 
 The benchmark's viewers do not ask for an exact slice when they rest, as the browser does. Each such slice costs as much as a jump, so browsers will have less left for their turns.
+
+## Other gains, which were not taken
+
+The trial's commit is "Trial: gains of the strain from the environment". The simulated site ran seeds 1 to 3 at twice and three times its capacity, and rows with four runs lack seed 3. Runs of one row differ by up to 20 points.
+
+| Change | Exact and on time, % of capacity: mean; range | Runs with a picture not exact in the third second after |
+|---|---|---|
+| None | 75; 67 to 84 | 4 of 6 |
+| A rise is a quarter as large unless the disks are nearly saturated | 70; 64 to 77 | 3 of 4 |
+| That, and a small rise whenever they are over 62% busy | 71; 63 to 81 | 1 of 4 |
+| The first, with the strain capped at 2,000 | 75; 71 to 80 | 1 of 4 |
+| A fall 1.5 times as quick, which stops at 58% busy, by a mean over 150 ms | 77; 66 to 86 | 0 of 6 |
+| That, 2.5 times as quick | 75; 61 to 85 | 0 of 6 |
+| Twice as quick, and a rise 1.5 times as quick | 80; 75 to 86 | 1 of 6 |
+| That, but a rise twice as quick | 76; 68 to 84 | 1 of 6 |
+| The row with 80, but the fall stops at 65%, as it does now | 71; 63 to 77 | 0 of 6 |
+
+We tried 17 settings on those seeds, so the best is flattered. It then ran on the real site above, on two new traces, while the machine's load was 50 to 190. Only the first run's pixels were checked.
+
+| | Exact and on time, a second | Not exact in the third second after, % |
+|---|---|---|
+| As it is | 170, 240, 148, 184 | 67, 18, 65, 72 |
+| A fall twice as quick, by a mean over 150 ms | 115, 164, 240 | 0, 30, 31 |
+| The best of the simulation | 165, 165, 187 | 3, 5, 38 |
+
+A quicker fall ends a surge sooner, but gave no more exact slices on real nodes, and perhaps fewer. The quicker rise also made up to 2.6 times the coarse pictures at a cold start. No setting met either target there, so the gains stay as they were.
+
+**What stands in the way is the first overshoot, and a cliff.** In a simulated surge of three times capacity, the newcomers' first slices are 1.6 s of work for all disks, and they are asked for before any vote can count.
+The strain rises for as long as that backlog makes slices late, to 2,400 where 1,500 would do. The disks then stand 40% busy for 2 s, since each viewer who is let back costs what 1.2 s of its moving would. That alone loses about 15 of the 100 points of a 10 s span.
+Later, the disks' busy time stays near 50% as the strain falls from 1,600 to 1,300, and then jumps to 93% within a second. We think that the caches begin to thrash there. So that signal warns too late, and the strain overshoots again.
+No gain can mend either. Newcomers would have to start with coarse pictures, and nodes would have to tell how full of extents in view their caches are. Neither was built.
