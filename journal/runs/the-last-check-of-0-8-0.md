@@ -30,7 +30,7 @@ Not checked here: frames, sign-on, DICOMweb, buckets, the audit trail, the brows
 
 ## Runs before the last fixes
 
-No run of the real product lost a scan or a mark, gave a wrong answer, or went back to an older version. All but the last two had TLS.
+No run of the real product lost a scan or a mark, gave a wrong answer, or went back to an older version. All but 922 and 1 had TLS.
 
 | Seed | What it had | Faults | Exact slices | Views | Confirmed marks | Result |
 |---|---|---|---|---|---|---|
@@ -41,6 +41,8 @@ No run of the real product lost a scan or a mark, gave a wrong answer, or went b
 | 910 | As 901, after the fix below, with scans of 0.7.2 | 11 | 23,186 | 389 | 126 | Passed |
 | 911 | Power cuts, with one file system for each node | 8 | 9,166 | 211 | 97 | Passed |
 | 922 | Power cuts, with one for each disk | 8 | 13,892 | | 122 | Passed |
+| 930 | Ten nodes, `--surge`, turns and slow machines | 8 | 59,722 | | 218 | Four reads failed after 2.0 to 2.2 s in one full restart. They were not traced |
+| 931 | `--outages` on nine nodes in three racks | 6 | 26,430 | 685 | 315 | Passed |
 | 1 | CI's run with views and marks added, on two cores | 5 | | | 24 | One listing succeeded after 12.9 s in a full restart, where 12 are allowed. The run took 130 s, so CI does not add them |
 
 The late failures of 902 were [a bug, now fixed](../bugs/a-new-catalogs-election-put-off-a-refusal.md). Those that we traced in 903 waited for a starved node's handshake, which is a known issue.
@@ -67,3 +69,16 @@ The scan now has all six, and equals the source. With `--time 0 --channel 0` it 
 | 1 | It could not compile against our copy of the build, and passes against the build itself |
 | 3 | 0.7.2 fails them in the same way. One is the first known issue, one wants very wide TIFFs read without a temporary file, and one replaces a scan without `metadata` |
 | 10 | Not run. Eight need a build of 6b7107a, and two compile against sources that have moved |
+
+## Tests that changed after 1cf13a40
+
+The checker read every change to an existing test, and the changes to `src/control` and `src/flow`. It found no loss or wrong answer by reading.
+
+| Change | Finding |
+|---|---|
+| Three expected failures, of marks and of hedges, became passing tests | Stricter |
+| `Dealing.EveryLoanGoesOverAStandingConnection` | It no longer bounds a node's connections at 80, since nodes that serve viewers now connect to all others. It bounds the rate of greetings |
+| The simulated site | **Kinder.** With slow machines, each viewer now starts out knowing the stolen time of 60% of the nodes, which the code calls a guess. No test sets that option, but simulated figures do |
+| `Courtesy.*` | As exact, for a least rate of repair of 56 MB/s in place of 40 |
+| `View.PresetsFollowHounsfieldUnitsOrElseTheWindow` | A maximum's white may now lie at twice the window's top, which is the feature. Three exact values were added |
+| The tests of the hot list | Deleted with it |
