@@ -35,7 +35,18 @@ On [240 machines at 45 TB](runs/the-whole-archive.md#the-repair), a third of a r
 | | All the changes | 5.5 | 5.6 | 12.3 | 18.6 | 449 of 1,021 | 2 |
 
 So on 60 nodes, where 128 moves are enough for all takers, the changes only bring the viewed scans forward. Without giving way the run took four minutes longer, perhaps partly by chance. On 240 they save seven.
-The rule about slow sources was not measured by itself, and 56 switches of 6,000 still left spare copies, where there were 121.
+Of 6,000 switches, 56 still left spare copies, where there were 121.
+
+Each rule was then left out by itself, on 240 nodes with 9 TB and another seed. Differences of half a minute may be chance.
+
+| | Viewed scans whole | 90% copied | All whole | Serving after 2 minutes, GB | Takers passed over |
+|---|---|---|---|---|---|
+| All the changes | 2.8 | 2.1 | 4.2 | 171 | 2 |
+| Without giving way | 2.3 | 3.0 | 4.7 | 199 | 6 |
+| With fills in the order in which they came | 2.7 | 2.1 | 4.3 | 112 | 1 |
+| Blaming a taker whatever its source gives others | 3.4 | 2.2 | 5.3 | 111 | 5 |
+
+So giving way brings the speed, and costs a quarter more processor time. The order of fills only makes some copies serve sooner.
 
 On 60 real machines [the repair took under 15 minutes](runs/a-repair-to-its-end.md), and viewers noticed only its first two.
 
