@@ -242,6 +242,7 @@ was made. [The manual](../README.md#documentation) describes it as it is. The fo
 These keep the full tables, and name the commits that were measured. [Performance](../docs/performance.md) has the current figures.
 
 - [A rack's repair, to its end](runs/a-repair-to-its-end.md)
+- [The release on one machine](runs/the-release-on-one-machine.md)
 - [A repair and a crowd on sixty machines](runs/a-repair-on-sixty-machines.md)
 - [The whole archive, at its true counts](runs/the-whole-archive.md)
 - [Crowds, a surge and a 3-D view on sixty machines](runs/crowds-on-sixty-machines.md)
