@@ -91,4 +91,6 @@ The simulator shared a source in proportion to what each fill still wanted, so a
 ## What stands in the way
 
 In the simulation at 240 nodes, the busiest taker alone needs 11.6 minutes. The rest is its slow spells, the first minutes in which the viewed scans hold every place, and the last four, in which 4,000 scans are surveyed again and switched.
-That run took 1,300 s of processor time, nodes included. So the controller may need a whole core, on a machine that also serves viewers. No real cluster of that size has run this code.
+That run took 1,300 s of processor time, nodes included. So the controller may need a whole core, on a machine that also serves viewers. No real cluster of 45 TB has run this code.
+
+[With real bytes on 240 very busy hosts](runs/a-repair-to-its-end.md#with-real-bytes-on-240-machines), where the archive had only viewed scans, four fifths were copied in 67 s and under a tenth served reads. Switching whole scans is the limit there.

@@ -40,3 +40,21 @@ Six nodes then joined, without viewers, and were watched for only 170 s. Five to
 
 For 45 s, `status` showed one failing job: a node could not free all of a scan's spare copies. Versions share a node's 256 tickets, so one trim's claim now and then voids another's, which frees nothing and is tried again behind all the others.
 That gives this message, though the nodes' logs were not kept to confirm it. A voided trim no longer counts as a failure.
+
+## With real bytes, on 240 machines
+
+**The target of 1% was missed by far, and the repair was not run to its end.** The code was b7842973. There were 1.9 TB of real files, 400 viewers and uneven cells, and it ran once.
+Three tenths of the storage machines lost over 30% of their time in any second. The figures leave out the 98 of 200 client machines that were starved. No slice was wrong, and two failed as `unavailable`.
+
+| Seconds after the kill | Before it | 0 to 30, with no copying | To 50 | To 65 | To 105 |
+|---|---|---|---|---|---|
+| GB/s written | 0.1 | 0.1 | 1.4 to 7.0 | 1.9 to 2.9 | 1.1 to 2.0 |
+| Late in each 5 s, % | 0.8 to 1.1 | 9 to 15 | 13 to 19 | 9 to 12 | 3 to 7 |
+
+Four fifths were copied in 67 s, with up to 173 nodes copying at once. But 97 s after the kill, the extents with one copy had fallen only from 6.29 to 5.76 million.
+
+Most of the lateness came with the loss, before any copy. Three holders of last copies, which were losing over a third of their time, then ended over half of the late slices. Copying at full rate added about 6 points. The old floor was not run beside it, so we do not know the new one's part in that.
+A few nodes also had reads that stalled, before the copying as well as during it. The controller's machine went from 66% busy to about 75%.
+
+This archive has only the scans that are viewed. So there was little to put first, and a viewed scan's move does not give way, which probably explains the falling rate.
+Nearly every wide scan waited for some slow machine. [Switching each cell by itself](../the-order-of-a-repair.md#what-we-did-not-do) would have let most of those copies serve, and is the next thing to build.
