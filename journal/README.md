@@ -244,6 +244,7 @@ These keep the full tables, and name the commits that were measured. [Performanc
 - [A rack's repair, to its end](runs/a-repair-to-its-end.md)
 - [The release on one machine](runs/the-release-on-one-machine.md)
 - [A repair and a crowd on sixty machines](runs/a-repair-on-sixty-machines.md)
+- [The release at full size](runs/the-release-at-full-size.md)
 - [The whole archive, at its true counts](runs/the-whole-archive.md)
 - [Crowds, a surge and a 3-D view on sixty machines](runs/crowds-on-sixty-machines.md)
 - [Cubes and whole copies on sixty machines](runs/cubes-on-sixty-machines.md)
