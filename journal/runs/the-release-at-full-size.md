@@ -32,7 +32,6 @@ The two runs of a turn leave out the same client machines, which are 123 to 148 
 | Slices that failed | None | 2, 0, 0 |
 
 The calm stretch is only 5 s, and 0.7.2 had perhaps not got over its cold start by then. The CPU includes the crowd's, and the time that hosts stole in the middle of work. It is 0.78 to 0.83 of 0.7.2's.
-Three later runs emptied the caches of nodes that had not just been restarted. The two at the peak load had 2% late in their first second, and at most 6% in the next. We did not find what a fresh process lacks.
 
 ## Where the time goes
 
@@ -67,7 +66,7 @@ So on the calmer hosts nearly every late slice was its own client machine's. Eve
 
 ## Past the targets
 
-Each of these ran once, with the release, and leaves out its own starved machines.
+Each of these ran once, with the release, and leaves out its own starved machines. **They began with warm caches**, by [a mistake](#mistakes). That flatters the crowd most, which made 14 reads a slice and not 48.
 
 - **The crowd says how large it is:** 23% of its 15 s were late, and 82% of its first second. That is worse than the 9% of [the last visit](the-whole-archive.md#the-crowd), on far busier hosts. The earlier code did not run here, so we do not know what [its new rules](../crowds-and-slow-machines.md) gain on real machines.
 - **800 viewers:** 26% were late [46%], with the median machine 54% busy. All clients together got 6,500 exact slices a second on time, against 5,500 with 400 viewers. On 60 calmer machines, twice the load had left [0.1% late](crowds-on-sixty-machines.md).
@@ -90,5 +89,6 @@ Our guess is that [whole second copies](../whole-cubes.md) send each stretch of 
 
 ## Mistakes
 
+Taking out the hot list also took out the line by which `cache.drop` empties a node's cache. Three existing tests showed that, but only after these runs. The turns are not affected, since each began with new processes.
 One start of the repair's run came after its own deadline, which wasted four minutes of 111 machines. On 240 the time of joining had passed again, since copying the programs took 80 s. Copy them first, and choose the time afterwards.
 Starting and loading took over half of that visit. The three visits took 83, 223 and 684 core-hours.

@@ -134,6 +134,7 @@ class BackedCache : public TileService {
   [[nodiscard]] Reports& reports() { return reports_; }
   void clear() {
     back();
+    cache_->clear();
     renderer_.summaries.forget(std::nullopt);
   }
 
