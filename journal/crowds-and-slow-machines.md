@@ -66,6 +66,6 @@ These are single runs of two seconds with a jump in each, on the seeds that we t
 | Lots are scattered by the lag; by a sharper function of it | 28; 31 | Up to 40% more loans. With the true stolen time it was 11% |
 | Borrowers hedge a relay that straggles | 21 | It gains while slow relays are unknown. Once they are known it lost: 24 against 18 and 4.1 against 2.5, or level, and up to 8% of the others were late |
 | That, and clients hedge a caching node in its column | 28 | The hedges' tiles came when the links were fullest |
-| Two teams of 120; one of 240 | 49 and 53; 64 and 70, against 16 and 8 | Loans took a third as long or less, but the messages filled the links between jumps |
+| Two teams of 120; one of 240 | 49 and 53; 64 and 70, against 16 and 8 | Loans were far quicker, but the messages filled the links between jumps |
 | No reading ahead in a crowd | 16, against 16 | Few loans of a jump are guesses |
 
