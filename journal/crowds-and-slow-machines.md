@@ -61,7 +61,7 @@ With no crowd, and at a load of up to 265, none was late. The CPU was 6.6, 7.1 a
 [The next run on 240 machines](runs/the-release-at-full-size.md) met far busier hosts. In any second, 25 to 37% of the storage machines were slow, against 8% before. Half of the client machines were starved and are left out, so **no figure is an absolute one**.
 By turns, an undeclared crowd had 53, 48 and 61% of all slices late with 0.7.2, and 33, 34 and 42% now. That is the gain of the whole release. These rules were not run by themselves.
 
-A declared crowd ran once, and had 23% late: 83% at its start, 26 to 49% in the seconds of its jumps, and 2 to 29% between them. Just before it, under 1% were late.
+A declared crowd ran once, and had 23% late: 83% at its start, 26 to 49% in the seconds of its jumps, and 2 to 29% between them. Just before it, under 1% were late. By a fault of that commit its caches were not emptied first, which may flatter it.
 
 **The simulator agrees, once it has such hosts.** We ran `--slow-machines 3`, which makes about 30% slow, after the real run and with no other change. Cells are for seeds 31 to 33.
 
