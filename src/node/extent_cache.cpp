@@ -66,7 +66,7 @@ void ExtentCache::get(Reader& reader, const Demand& demand, std::span<const Exte
       const auto [entry, added] =
           loading_.try_emplace(key, Load{.insisted = demand.insist, .bulk = demand.bulk});
       Load& load = entry->second;
-      if (!asker) asker = std::make_shared<Asker>(reader, demand);
+      if (!asker) asker = std::make_shared<Asker>(reader, demand, ++askers_);
       load.askers.push_back(asker);
       if (added) reads.push_back(key.extent);
       if (demand.bulk) continue;
@@ -214,8 +214,8 @@ void ExtentCache::on_read(Key key, std::span<const store::Found> found) {
   lock.unlock();
   // A crowd has many askers of each extent, and a delivery to another thread costs a wake-up.
   if (owed.size() > arrivals.size())
-    std::ranges::sort(owed, {},
-                      [](const auto& entry) { return std::pair(entry.first.get(), entry.second.extent.id); });
+    std::ranges::sort(
+        owed, {}, [](const auto& entry) { return std::pair(entry.first->serial, entry.second.extent.id); });
   for (auto next = owed.begin(); next != owed.end();) {
     const AskerPtr& asker = next->first;
     for (arrivals.clear(); next != owed.end() && next->first == asker; ++next)

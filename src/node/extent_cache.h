@@ -58,6 +58,7 @@ class ExtentCache {
   struct Asker {
     Reader& reader;
     Demand demand;
+    std::uint64_t serial = 0;  // Those who asked first are served first.
   };
   using AskerPtr = std::shared_ptr<const Asker>;
   // A read that is under way.
@@ -78,6 +79,7 @@ class ExtentCache {
   CacheDirectory directory_;
   std::vector<std::size_t> offsets_;  // Working memory.
   absl::flat_hash_map<Key, Load, Hash> loading_;
+  std::uint64_t askers_ = 0;
 };
 
 }  // namespace microtome::node
