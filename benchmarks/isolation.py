@@ -35,8 +35,8 @@ SMALL_PACKETS = f"""table ip packets {{
   }}
 }}"""
 CLIENTS = 2
-BOX_SIDES = {"patches": 96, "large boxes": 384}
-KINDS = "alone", "stalled", "slow link", *BOX_SIDES
+BOX_SIDE = 384
+KINDS = "alone", "stalled", "slow link", "bulk"
 Connect = Callable[[], microtome.Client]
 
 
@@ -55,12 +55,12 @@ def view(connect: Connect, requests: list[dict[str, Any]], slow: bool) -> None:
         threading.Thread(target=scrub, args=(requests[first::4],)).start()
 
 
-def read_boxes(connect: Connect, name: str, side: int) -> None:
+def read_boxes(connect: Connect, name: str) -> None:
     """Reads random boxes, one after another."""
     scan = connect().open(name)
     while True:
-        corner = [random.randrange(max(1, length - side)) for length in scan.shape]
-        scan[tuple(slice(first, first + side) for first in corner)]
+        corner = [random.randrange(max(1, length - BOX_SIDE)) for length in scan.shape]
+        scan[tuple(slice(first, first + BOX_SIDE) for first in corner)]
 
 
 def stall(pids: list[int], ended: threading.Event) -> None:
@@ -76,8 +76,8 @@ def stall(pids: list[int], ended: threading.Event) -> None:
 def beside(kind: str, connect: Connect, trace: list[dict[str, Any]]) -> Iterator[None]:
     def work(viewer: int) -> None:
         requests = [each for each in trace if each["viewer"] == viewer]
-        if kind in BOX_SIDES:
-            read_boxes(connect, requests[0]["scan"], BOX_SIDES[kind])
+        if kind == "bulk":
+            read_boxes(connect, requests[0]["scan"])
         else:
             view(connect, requests, kind == "slow link")
 
