@@ -5,6 +5,35 @@ Cells list each run, and times are in ms. No slice was wrong or failed with an e
 
 The manual's rows for one viewer and for a gateway's core are of [9ab75e17](cubes-on-one-machine.md), and those for growth are of [2ed681ab](what-0-8-costs-on-one-machine.md). They were not timed again.
 
+## Calm, and with small caches
+
+    benchmarks/one_machine.py PROGRAM DIR --only calm archive
+
+| | 0.7.2 | cae9ffef |
+|---|---|---|
+| **`calm`: 20 viewers** | | |
+| Time that the host took, % | 0.9, 0.8, 0 | 10.3, 0.7, 0 |
+| p50 | 14.0, 14.0, 13.0 | 12.0, 9.7, 9.3 |
+| p99 | 25.7, 25.7, 22.4 | 53.9, 20.0, 19.0 |
+| Longest wait | 40, 36, 29 | 112, 37, 36 |
+| Dropped, of 4,560 with the warm-up | 0, 0, 0 | 13, 0, 0 |
+| CPU a slice | 53.7, 51.9, 48.5 | 54.8, 50.6, 48.6 |
+| The nodes' part | 38.4, 36.8, 34.6 | 42.9, 39.9, 38.6 |
+| The clients' part | 11.3, 11.3, 10.5 | 8.1, 7.4, 6.9 |
+| Disk reads a slice | 20, 17, 17 | 19, 13, 13 |
+| **`archive`: 16 viewers, none late** | | |
+| Time that the host took, % | 3.0, 0.2, 0 | 1.4, 0.4, 0 |
+| p50 | 14.8, 13.5, 13.0 | 10.4, 10.0, 9.4 |
+| p99 | 33.9, 26.9, 25.3 | 70.9, 25.6, 23.6 |
+| Longest wait | 49, 47, 44 | 144, 53, 48 |
+| CPU a slice | 62.7, 58.2, 56.6 | 62.9, 59.8, 59.3 |
+| The nodes' part | 46.8, 43.4, 42.3 | 51.2, 48.6, 48.6 |
+| The clients' part | 11.6, 10.7, 10.3 | 7.7, 7.4, 7.0 |
+| Disk reads a slice | 229, 206, 198 | 181, 171, 166 |
+
+By medians, a slice takes 0.97 of 0.7.2's CPU when calm, and 1.03 in `archive`. Without AVX-512 a node [cuts tiles, pastes them and reads them back](../pieces.md#not-done), which costs what the client saves.
+We did not trace the p99 of 71 ms. At 16 viewers, `archive` makes under half of the 400 reads a slice that the scenario is meant to have.
+
 ## At and past capacity
 
     benchmarks/one_machine.py PROGRAM DIR --only busy capacity
@@ -119,3 +148,20 @@ These are of b7842973 alone. `browser.py` had 12 cores, `home.py` 8 and `heavy_r
 | CPU for a small series: `import`; the nodes; etcd | 67, 69, 70; 62, 59, 63; 52, 47, 54 |
 
 The CT's first picture took a median of 596 ms when it was last timed, on another guest, and 750 here. The two builds did not take turns, so we cannot say whether the code is slower.
+
+## Beside slow clients and bulk readers
+
+[The manual](../../docs/performance.md#beside-slow-clients) has every round of `isolation.py --rounds 3`, with `tenth --seed 77113 --seconds 11`. The program was that of 19598520, in which `cache.drop` did nothing, so all replays began warm.
+The host took 0.1% of the time in the direct trial, and 5% in the gateway's. That is known only for each whole trial, so it does not prove what disturbed the last round, where the slow link's p99 was 1.74 times that alone.
+
+Two bulk readers raised the p99 by 30 to 44%, or 7 to 10 ms. They decode on the viewers' own machine, at the same priority, so this trial cannot tell their work from the nodes'. Separate machines could.
+
+## Beside TensorStore
+
+`benchmarks/peers/tensorstore_zarr.py --side 1280` ran by turns with cae9ffef, on four cores of a busy Zen 5 guest. The peer only fetches.
+
+| Motion | CPU: TensorStore | Microtome | Median wait: TensorStore | Microtome |
+|---|---|---|---|---|
+| Scrub | 18.1, 19.3, 22.9 | 14.0, 15.1, 16.3 | 17.1, 14.8, 13.9 | 6.7, 5.8, 6.7 |
+| Rotate | 13.4, 22.6, 25.4 | 17.1, 16.3, 17.6 | 12.3, 14.0, 15.5 | 9.8, 7.2, 6.2 |
+| Jump | 300, 295, 317 | 52, 50, 52 | 232, 140, 170 | 29, 21, 20 |
