@@ -7,9 +7,11 @@ their commit records. They stay in DIR for later runs, and take about 10 GB. It 
 """
 
 import argparse
+import contextlib
 import re
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 PLANTER = Path(__file__).parents[2] / "build/benchmarks/catalog_bench"
@@ -24,22 +26,45 @@ def run(*words: object) -> None:
     assert start(*words).wait() == 0
 
 
-def await_line(program: Path, cluster: Path, logs: str, pattern: str) -> tuple[str, float]:
-    """Starts the cluster. Returns the first match in its logs, and the seconds until then."""
+@contextlib.contextmanager
+def starting(program: Path, cluster: Path) -> Iterator[None]:
     for log in cluster.glob("node-*/node.log"):
         log.unlink()
-    began = time.monotonic()
     up = start(program, "up", "--dir", cluster)
     try:
-        while time.monotonic() < began + PATIENCE_S:
-            if found := re.search(pattern, "".join(log.read_text() for log in cluster.glob(logs))):
-                return found[0], time.monotonic() - began
-            time.sleep(0.05)
-        raise TimeoutError(pattern)
+        yield
     finally:
         up.terminate()
         up.wait()
         run(program, "down", "--dir", cluster)
+
+
+def await_line(cluster: Path, logs: str, pattern: str) -> str:
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        if found := re.search(pattern, "".join(log.read_text() for log in cluster.glob(logs))):
+            return found[0]
+        time.sleep(0.05)
+    raise TimeoutError(pattern)
+
+
+def time_node(program: Path, cluster: Path) -> str:
+    with starting(program, cluster):
+        began = time.monotonic()
+        await_line(cluster, "node-0/node.log", "serves on")
+        return f"a node served after {time.monotonic() - began:.1f} s"
+
+
+def time_controller(program: Path, cluster: Path) -> str:
+    """The search is one that only the controller can answer without reading every entry."""
+    with starting(program, cluster):
+        await_line(cluster, "node-*/node.log", "elected controller")
+        elected = time.monotonic()
+        while start(program, "--cluster", cluster, "ls", "--where", "study_uid=absent").wait() != 0:
+            assert time.monotonic() < elected + PATIENCE_S
+        searched_s = time.monotonic() - elected
+        loaded = await_line(cluster, "node-*/node.log", r"the controller loaded .* s")
+        return f"{loaded}, and a search was answered {searched_s:.1f} s after its election"
 
 
 def main() -> None:
@@ -68,9 +93,7 @@ def main() -> None:
         assert planter.wait() == 0
     for _ in range(options.turns):
         for program in options.programs:
-            _, serves_s = await_line(program, disks, "node-0/node.log", "serves on")
-            loaded, _ = await_line(program, catalog, "node-*/node.log", r"the controller loaded .* s")
-            print(f"{program}: a node served after {serves_s:.1f} s, and {loaded}", flush=True)
+            print(f"{program}: {time_node(program, disks)}; {time_controller(program, catalog)}", flush=True)
 
 
 if __name__ == "__main__":

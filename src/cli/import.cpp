@@ -113,7 +113,7 @@ Result<> run(const Arguments& arguments, const Globals& globals) {
   if (!settings.name_template.empty())
     MT_TRY(import::check_template(settings.name_template, settings.tags, settings.open.keep_patient));
 
-  limit_arenas(2);  // Each scan has new threads, and each further arena would keep a scan's freed buffers.
+  limit_arenas(getenv("MT_ARENAS") ? atoi(getenv("MT_ARENAS")) : 2);  // Each scan has new threads, and each further arena would keep a scan's freed buffers.
   const auto client = MT_TRY(globals.connect());
   Admin admin = MT_TRY(Admin::connect(MT_TRY(globals.config())));
   const import::Cluster cluster{*client, admin.directory()};

@@ -83,8 +83,8 @@ Result<> Witness::verdict() const {
   return verdict_;
 }
 
-std::optional<FileState> Witness::expected(const Path& file) const {
-  if (const auto found = files_.find(hash_of(file.native())); found != files_.end()) return found->second;
+std::optional<FileState> Witness::expected(const Path& file, std::size_t hash) const {
+  if (const auto found = files_.find(hash); found != files_.end()) return found->second;
   for (const TreeState& tree : trees_) {
     if (const std::optional<FileState> state = tree.find(file.native())) return state;
   }
@@ -92,8 +92,9 @@ std::optional<FileState> Witness::expected(const Path& file) const {
 }
 
 void Witness::saw(const Path& file, FileState state) {
+  const std::size_t hash = hash_of(file.native());
   for (const Witnesses witnesses; Witness * witness : witnesses.all()) {
-    if (witness->verdict_ && witness->expected(file).value_or(state) != state)
+    if (witness->verdict_ && witness->expected(file, hash).value_or(state) != state)
       witness->verdict_ = state == 0 ? refuse_gone(file) : refuse_changed(file);
   }
 }
@@ -101,7 +102,7 @@ void Witness::saw(const Path& file, FileState state) {
 void Witness::failed_to_see(const Path& file, int os_error) {
   if (means_absent(os_error)) return saw(file, 0);
   for (const Witnesses witnesses; Witness * witness : witnesses.all()) {
-    if (witness->verdict_ && witness->expected(file)) witness->verdict_ = refuse_unseen(file, os_error);
+    if (witness->verdict_ && witness->expected(file, hash_of(file.native()))) witness->verdict_ = refuse_unseen(file, os_error);
   }
 }
 

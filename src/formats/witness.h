@@ -57,7 +57,7 @@ class Witness {
   static void failed_to_see(const Path& file, int os_error);
 
  private:
-  [[nodiscard]] std::optional<FileState> expected(const Path& file) const;
+  [[nodiscard]] std::optional<FileState> expected(const Path& file, std::size_t hash) const;
 
   std::unordered_map<std::size_t, FileState> files_;  // By the hash of the path.
   std::deque<TreeState> trees_;

@@ -8,7 +8,7 @@
 namespace microtome::control {
 namespace {
 
-constexpr std::size_t kThreads = 8;
+const std::size_t kThreads = getenv("MT_LOADERS") ? atoi(getenv("MT_LOADERS")) : 16;
 constexpr int kPageAttempts = 3;  // One slow answer among thousands must not waste all the others.
 constexpr Duration kIdlePoll = 2ms;
 

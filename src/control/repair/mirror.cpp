@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/repair/mirror_join.h"
 #include "geometry/grid.h"
 
 namespace microtome::control {
@@ -110,7 +111,53 @@ void place_deleted(Mirror& mirror, const ScanEntry& entry, Time now) {
   }
 }
 
+// Moves the nodes of one sorted container to another. That takes no search if they stay neighbours.
+template <class Sorted>
+void splice(Sorted& to, Sorted& from) {
+  for (auto next = to.end(); !from.empty();) next = to.insert(next, from.extract(std::prev(from.end())));
+}
+
+// The same for hash tables. Their own `merge` may rehash all of `to`, and leave no room for the next.
+template <class Hashed>
+void pour(Hashed& to, Hashed& from) {
+  while (!from.empty()) to.insert(from.extract(from.begin()));
+}
+
 }  // namespace
+
+bool join(Mirror& whole, Mirror& part) {
+  if (part.scans.empty()) return true;
+  if (const auto next = whole.scans.lower_bound(part.scans.begin()->first);
+      next != whole.scans.end() && next->first <= part.scans.rbegin()->first)
+    return false;
+  std::map<const catalog::Layout*, std::shared_ptr<const catalog::Layout>> shared{{nullptr, nullptr}};
+  for (const auto& known : part.layouts) {
+    if (const auto layout = known.lock()) shared[layout.get()] = share(whole.layouts, *layout);
+  }
+  for (auto& [subject, scan] : part.scans) {
+    scan.layout = shared.at(scan.layout.get());
+    scan.target = shared.at(scan.target.get());
+    if (scan.serial != 0) scan.serial += whole.last_serial;
+    whole.totals.count(scan, 1);
+  }
+  while (!part.by_serial.empty()) {
+    auto node = part.by_serial.extract(part.by_serial.begin());
+    node.key() += whole.last_serial;
+    whole.by_serial.insert(whole.by_serial.end(), std::move(node));
+  }
+  whole.last_serial += part.last_serial;
+  for (const auto& [id, subject] : part.stored_by) {
+    if (whole.stored_by.contains(id)) whole.twins.insert(id);
+  }
+  whole.twins.merge(part.twins);
+  pour(whole.stored_by, part.stored_by);
+  pour(whole.ended_by, part.ended_by);
+  pour(whole.ranks_by_hash, part.ranks_by_hash);
+  splice(whole.scans, part.scans);
+  splice(whole.deletions, part.deletions);
+  splice(whole.attention, part.attention);
+  return true;
+}
 
 bool names_node(const catalog::Layout& layout, NodeId node) {
   return std::ranges::binary_search(layout.members, node, {}, &catalog::Layout::Member::node);

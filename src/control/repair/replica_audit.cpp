@@ -7,6 +7,7 @@
 #include "control/kv/parallel_scan.h"
 #include "control/kv/seal.h"
 #include "control/recovery/rebuild.h"
+#include "control/repair/mirror_join.h"
 
 namespace microtome::control {
 namespace {
@@ -49,26 +50,32 @@ Result<> ReplicaAudit::load(catalog::Revision revision) {
 }
 
 void ReplicaAudit::take_in_scans(std::span<const catalog::Entry> entries, SearchIndex& index) {
-  std::vector<Result<Row<ScanEntry>>> rows(entries.size());
-  std::vector<std::shared_ptr<const catalog::Placement>> placements(entries.size());
-  for (std::size_t k = 0; k < entries.size(); ++k) {
-    rows[k] = parse_row<ScanEntry>(entries[k]);
-    if (!rows[k]) continue;
-    if (entries[k].key == key::scan(rows[k]->value.commit.name)) index.put(rows[k]->value);
-    if (const auto& record = rows[k]->value.commit.record) placements[k] = record->placement();
-  }
-  const Time now = context_.runtime.now();
-  const std::scoped_lock lock(mutex_);
-  for (std::size_t k = 0; k < entries.size(); ++k) {
-    if (!rows[k]) {
-      spdlog::error("{}", rows[k].error().message);
+  std::vector<std::pair<ScanEntry, bool>> scans;  // With whether each is sealed.
+  scans.reserve(entries.size());
+  for (const catalog::Entry& entry : entries) {
+    auto row = parse_row<ScanEntry>(entry);
+    if (!row) {
+      spdlog::error("{}", row.error().message);
       continue;
     }
-    mirror_.apply_unindexed(rows[k]->value, now, placements[k].get());
-    // An earlier release's entry is replicated again, which compares it with its commit records and adds its
-    // checksum.
-    if (!is_sealed(entries[k].value)) mirror_.scan(rows[k]->value.commit.name).commit_lost = true;
+    if (entry.key == key::scan(row->value.commit.name)) index.put(row->value);
+    scans.emplace_back(std::move(row->value), is_sealed(entry.value));
   }
+  const auto apply_to = [&, now = context_.runtime.now()](Mirror& mirror) {
+    for (const auto& [scan, sealed] : scans) {
+      std::optional<catalog::Placement> placement;  // The process's shared ones would only be pushed out.
+      if (const auto& record = scan.commit.record)
+        placement.emplace(record->layout, record->id(), record->shape());
+      mirror.apply_unindexed(scan, now, placement ? &*placement : nullptr);
+      // An earlier release's entry is replicated again, which compares it with its commit records and adds
+      // its checksum.
+      if (!sealed) mirror.scan(scan.commit.name).commit_lost = true;
+    }
+  };
+  Mirror part;
+  apply_to(part);
+  const std::scoped_lock lock(mutex_);
+  if (!join(mirror_, part)) apply_to(mirror_);  // As when an earlier attempt has left some of them.
 }
 
 Result<> ReplicaAudit::load_commits(const NodeSet& nodes) {
