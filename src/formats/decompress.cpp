@@ -7,6 +7,8 @@
 #include <lzma.h>
 #include <zstd.h>
 
+#include <array>
+
 #include "base/types.h"
 #include "formats/byte_stream.h"
 
@@ -17,6 +19,18 @@ constexpr std::uint64_t kMaxDictionaryBytes = 128 * kMiB;
 
 std::optional<std::size_t> unless_negative(int count) {
   return count < 0 ? std::nullopt : std::optional<std::size_t>(count);
+}
+
+// Blosc takes an aligned buffer for each chunk. glibc 2.36 cuts a scrap from either end of it, and
+// keeps those in the thread's cache. The freed buffer then cannot join them, and is too small for the next,
+// so each chunk may leave a hole of its own size (glibc's bug 30723). A cache that is full takes no scraps.
+void fill_cache_of_scraps() {
+  constexpr std::size_t kCachedOfEachSize = 7;
+  for (const std::size_t bytes : {24, 40, 56, 72, 88}) {
+    std::array<void* volatile, kCachedOfEachSize> blocks{};
+    for (auto& block : blocks) block = ::operator new(bytes);
+    for (const auto& block : blocks) ::operator delete(block);
+  }
 }
 
 std::optional<std::size_t> inflate(std::span<std::byte> in, std::span<std::byte> out) {
@@ -65,6 +79,7 @@ std::optional<std::size_t> decompress(Compression method, std::span<std::byte> i
       return ZSTD_isError(size) != 0 ? std::nullopt : std::optional(size);
     case Compression::blosc:
       if (blosc_cbuffer_validate(in.data(), in.size(), &size) != 0) return std::nullopt;
+      fill_cache_of_scraps();
       return unless_negative(blosc_decompress_ctx(in.data(), out.data(), out.size(), 1));
     case Compression::lz4:
       if (in.size() < 4) return std::nullopt;
