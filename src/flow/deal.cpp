@@ -5,6 +5,8 @@
 
 #include "base/result.h"
 
+#include "flow/trial.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -28,7 +30,7 @@ Peer* choose(Peers& peers, std::span<const NodeId> column, std::size_t team, std
   if (others == 0) return share_of(*best) > needed ? best : nullptr;
   for (std::size_t tried = 0; tried < others && (tried == 0 || share_of(*best) == 0); ++tried) {
     Peer& other = peers[column[(team + 1 + (((hash / kDraws) + tried) % others)) % column.size()]];
-    if (share_of(*best) <= needed * share_of(other) * peers.capacity(other)) best = &other;
+    if (share_of(*best) <= needed * share_of(other) * (TRIAL(SCATTER, 0) > 0 ? peers.capacity(other) : 1)) best = &other;
   }
   return share_of(*best) > 0 ? best : nullptr;
 }
@@ -59,7 +61,7 @@ Deal::Deal(Peers& peers, std::span<const NodeId> members, std::size_t teams, std
   for (std::size_t first = 0; first + teams <= members.size(); first += teams) {
     chosen_.push_back(choose(peers, members.subspan(first, teams), team % teams, mix64(team + mix64(first))));
     Peer& own = peers[members[first + (team % teams)]];
-    kept_.push_back(peers.capacity(own));
+    kept_.push_back(TRIAL(SCATTER, 0) > 0 ? peers.capacity(own) : 1);
     // It may be asked for nothing, and must be able to say that it has recovered.
     if (kept_.back() < 1 && now - own.heard_at >= kStale) peers.probe(own, now);
   }

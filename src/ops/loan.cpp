@@ -7,6 +7,8 @@
 #include "geometry/cut_code.h"
 #include "geometry/extent.h"
 
+#include "flow/trial.h"
+
 namespace microtome::ops {
 namespace {
 
@@ -80,7 +82,7 @@ LoanJob::LoanJob(Terms terms, Lenders lenders, OnBlob on_blob)
   order = {kName, std::string(text_of(parameters.view())), std::move(lenders.scan), lenders.nonce};
   answer_cost = geometry::extent_bytes(terms.type);
   salvages = true;  // So no other node than the holders is searched.
-  borrows = true;
+  borrows = TRIAL(FREE, 0) > 0;
   pacer = std::make_shared<flow::Pacer>();  // A loan relieves a busy holder, so it must not rest for one.
   std::set<NodeId> nodes;
   for (const auto& [extent, way] : awaited_) nodes.insert(way.holders.begin(), way.holders.end());
