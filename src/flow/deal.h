@@ -9,6 +9,7 @@
 
 #include "flow/peers.h"
 #include "flow/token.h"
+#include "flow/trial.h"
 
 namespace microtome::flow {
 
@@ -22,6 +23,9 @@ std::size_t count_teams(std::size_t members, std::size_t extents = SIZE_MAX);
 // The nodes from which `node` borrows in a deal of a large job: its column, and its team.
 std::vector<NodeId> usual_lenders(std::span<const NodeId> members, NodeId node);
 
+// The node that stands in for a slow relay. It is another of the relay's column, and the same for all.
+NodeId deputy_of(std::span<const NodeId> members, NodeId relay, ExtentId extent);
+
 // The index of the holder that lends the extent. Where copies are `striped`, the first holder has six times
 // as much of a cube as any other, so it lends less of it.
 Place lender_of(std::uint32_t lot, const Holders& holders, bool striped);
@@ -33,7 +37,10 @@ class Deal {
        std::uint64_t salt);
 
   // The node that cuts the extent for this job. None if its whole column is unwell.
-  [[nodiscard]] Peer* node_for(std::uint32_t lot) const { return chosen_[column_of(lot)]; }
+  [[nodiscard]] Peer* node_for(std::uint32_t lot) const;
+  [[nodiscard]] std::span<const NodeId> column_for(std::uint32_t lot) const {
+    return std::span(members_).subspan(column_of(lot) * teams_, teams_);
+  }
   [[nodiscard]] NodeId relay_for(std::uint32_t lot, NodeId lender) const;
 
  private:
@@ -45,6 +52,7 @@ class Deal {
   std::size_t teams_;
   std::uint32_t salt_;
   std::vector<Peer*> chosen_;  // For each column.
+  std::vector<float> kept_;
 };
 
 }  // namespace microtome::flow

@@ -71,8 +71,8 @@ class Job {
   [[nodiscard]] virtual std::span<const NodeId> nodes() const = 0;
   // A number that is the same in all jobs, and by which the extents of any one job are spread evenly.
   [[nodiscard]] virtual std::uint32_t lot_of(ExtentId extent) const { return mix64(extent) >> 32; }
-  // A caching node to ask before the holders, or kAnyNode.
-  [[nodiscard]] virtual NodeId relay_of(ExtentId /*extent*/) const { return kAnyNode; }
+  // Caching nodes to ask before the holders, the best first. Either may be kAnyNode.
+  [[nodiscard]] virtual std::array<NodeId, 2> relays_of(ExtentId /*extent*/) const { return {kAnyNode, kAnyNode}; }
   // False if the job can do without an extent that `split` listed.
   [[nodiscard]] virtual bool needs(ExtentId /*extent*/) const { return true; }
   // Nodes are about to be asked for the first time. Returns extents to read ahead for later jobs.

@@ -271,7 +271,7 @@ void Peers::advance(Time now, Duration clock, Duration passed, bool needed) {
   clock_ = clock;
   const auto recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kRecovery)));
   const auto disk_recovery = static_cast<float>(std::exp(to_ms(passed) / to_ms(kDiskRecovery)));
-  const float lag_left = lag_left_after(passed);
+  const float lag_left = polled ? 1 : lag_left_after(passed);
   const float usual_lag = usual_lag_percent() * lag_left;
   for (Peer& peer : peers_) {
     peer.usual_lag_percent = usual_lag;

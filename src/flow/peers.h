@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "flow/deadline.h"
 #include "flow/lag.h"
+#include "flow/trial.h"
 #include "microtome/error.h"
 #include "microtome/phases.h"
 #include "wire/frames.h"
@@ -37,6 +38,7 @@ class Port {
   virtual void on_timed(const Phases& /*phases*/) {}
 };
 
+inline double (*oracle)(NodeId) = nullptr;
 struct Peer {
   static constexpr float kFullWeight = 2;
 
@@ -92,6 +94,12 @@ struct Peer {
   [[nodiscard]] float share() const {
     return avoided || silent ? 0 : std::min({weight, shared_weight, leaving ? staying : 1});
   }
+  [[nodiscard]] float crowd_weight() const {
+    float w = shared_weight;
+    if (TRIAL(ORACLE, 0) > 0) w = std::min<float>(w, (TRIAL(ORACLE, 0) - oracle(id)) / (TRIAL(ORACLE, 0) - 0.1));
+    if (TRIAL(SHARP, 0) > 0) w = std::min<float>(w, 1 - ((mean_lag_percent - usual_lag_percent - TRIAL(FREE, 1)) / (TRIAL(SHARP, 0) + usual_lag_percent)));
+    return w < TRIAL(CUT, 0.2) ? 0 : w;
+  }
   void note_lag(std::uint8_t percent) { untold_lag = std::max(untold_lag.value_or(0), percent); }
   void set_mean_lag(float percent) {
     shared_weight = weight_for(mean_lag_percent = percent, usual_lag_percent);
@@ -102,6 +110,7 @@ class Peers {
  public:
   static constexpr Duration kSilence = 300ms;  // From a probe until the node counts as silent.
 
+  bool polled = false;
   explicit Peers(Port& port) : port_(port) {}
 
   // The reference stays valid.

@@ -63,13 +63,13 @@ void Borrower::take(const Demand& demand, store::Reads& reads, wire::Loop& loop)
   const bool borrows = demand.may_borrow && connect(now);
   const auto is_member = [&](NodeId node) { return std::ranges::binary_search(members_, node); };
   for (const ExtentId extent : std::exchange(reads.extents, {})) {
-    auto [holders, relay] = named.of.at(extent);
-    if (relay == neighbours_.self || !is_member(relay)) relay = kAnyNode;
+    const ops::Lenders::Way& way = named.of.at(extent);
+    const Holders& holders = way.holders;
     if (holders.contains(neighbours_.self)) {
       reads.extents.push_back(extent);
     } else if (borrows && std::ranges::all_of(holders, is_member) &&
                leases_.grant({demand.version, extent, demand.type}, now)) {
-      lenders.of.emplace(extent, ops::Lenders::Way{holders, relay});
+      lenders.of.emplace(extent, way.from(neighbours_.self, members_, extent));
     } else {
       declined.push_back({extent, store::Outcome::late});
     }

@@ -41,6 +41,8 @@ class Intake {
   }
   [[nodiscard]] Account& account() const { return *account_; }
 
+  [[nodiscard]] bool is_node() const { return principal_.is_node(); }
+
  private:
   void note(const wire::Ask& ask);
   Result<ops::Leaf> leaf_for(wire::Ask& ask);

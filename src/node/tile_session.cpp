@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "flow/trial.h"
 #include "geometry/extent.h"
 #include "node/load.h"
 
@@ -327,7 +328,7 @@ void TileSession::take_turn() {
   more = work_on(!background_first, allowance) || more;
   // A second message would cost both ends more than a short wait for the disks does.
   const bool borrows = !tasks_.empty() && tasks_.begin()->second.demand.lenders;
-  const Duration linger = out_since_ + (borrows ? kLoanLinger : kLinger) - host_.now();
+  const Duration linger = out_since_ + (borrows && !(TRIAL(LINGER, 0) > 0 && intake_.is_node()) ? kLoanLinger : kLinger) - host_.now();
   if (urgent_ || more || reading_ == 0 || linger <= 0s || room_to_send() == 0) flush();
   if (allowance < kTurnWork) meters().turn.record(host_.now() - start);
   count_unsent();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "flow/deal.h"
 #include "geometry/cut_code.h"
 #include "geometry/extent.h"
 
@@ -27,6 +28,12 @@ Lenders::Lenders(const wire::Ask& ask) : scan(ask.order.scan), nonce(ask.order.n
     all.emplace_back(ask.extents[all.size()],
                      Way{{first, second}, relays.empty() ? kAnyNode : relays[all.size()]});
   of.insert(all.begin(), all.end());
+}
+
+Lenders::Way Lenders::Way::from(NodeId self, std::span<const NodeId> members, ExtentId extent) const {
+  if (relay == self || !std::ranges::binary_search(members, relay)) return {holders};
+  const NodeId other = TRIAL(RELAY, 0) >= 2 ? flow::deputy_of(members, relay, extent) : kAnyNode;
+  return {holders, relay, other == self ? kAnyNode : other};
 }
 
 Result<LoanJob::Terms> LoanJob::Terms::parse(ByteView parameters) {

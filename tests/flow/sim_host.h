@@ -37,6 +37,7 @@ class SimHost {
     return host;
   }
 
+  [[nodiscard]] double stolen() const { return stolen_; }
   [[nodiscard]] bool steals() const { return stolen_ > 0; }
 
   // The length of a run that begins at that age, and of the pause after it. The age never falls.
@@ -82,6 +83,8 @@ class Pauses {
   Pauses() = default;
   Pauses(std::uint64_t seed, Time start, const SimHost& host)
       : random_(seed), host_(host), start_(start), begins_at_(start), ends_at_(start) {}
+
+  [[nodiscard]] double stolen() const { return host_.stolen(); }
 
   // When work that is ready at `from` ends. No call may name a time before the last one's result.
   Time finish(Time from, Duration work) {
