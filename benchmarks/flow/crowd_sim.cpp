@@ -2,6 +2,7 @@
 // was dropped or took over 200 ms, and then the costs of a slice. journal/hot-scans.md has the results.
 #include <CLI/CLI.hpp>
 
+#include <set>
 #include "flow/sim_site.h"
 
 namespace microtome::flow {
@@ -58,17 +59,50 @@ std::string costs(const SimSite& site, std::span<const SimSite::Totals> totals, 
       each(last.dealt - first.dealt), each(last.borrowed - first.borrowed));
 }
 
+// The second after each of the crowd's jumps, and where its slowest slices waited.
+void print_jump(const SimSite& site, Duration at) {
+  std::map<NodeId, int> ended;
+  std::array<double, 7> sums{};
+  double count = 0;
+  const double slow_ms = std::min(site.wait_ms(0.9, true, at, at + 1s), to_ms(kTimely));
+  for (const SimSite::Outcome& outcome : site.outcomes) {
+    if (!outcome.of_crowd || outcome.asked_at < at || outcome.asked_at >= at + 1s || outcome.error || to_ms(outcome.wait.value_or(0s)) < slow_ms) continue;
+    const Phases& p = outcome.phases;
+    const std::array parts{p.half_ms, p.ninety_ms, p.last_ms, p.most.disk_ms, p.last.disk_ms, p.last.network_ms, p.last.unhedged_ms};
+    std::ranges::transform(sums, parts, sums.begin(), std::plus());
+    ++count;
+    ++ended[p.overtaken_node.value_or(p.last_node)];
+  }
+  for (double& sum : sums) sum /= count;
+  fmt::print("JUMP {:.2f} crowd {} rest {} half {:.0f} ninety {:.0f} last {:.0f} mostloan {:.0f} lastloan {:.0f} net {:.0f} unhedged {:.0f};", to_ms(at) / 1000, waits(site, true, at, at + 1s), waits(site, false, at, at + 1s), sums[0], sums[1], sums[2], sums[3], sums[4], sums[5], sums[6]);
+  for (int k = 0; k < 4 && !ended.empty(); ++k) {
+    const auto most = std::ranges::max_element(ended, {}, [](const auto& entry) { return entry.second; });
+    const NodeId n = most->first, c = n / 4 * 4;
+    fmt::print(" t{} {:.0f}% [{:.0f} {:.0f} {:.0f} {:.0f}]", n % 4, 100 * most->second / count, 100 * site.stolen_from(c), 100 * site.stolen_from(c + 1), 100 * site.stolen_from(c + 2), 100 * site.stolen_from(c + 3));
+    ended.erase(most);
+  }
+  fmt::print("\n");
+}
+
 void simulate(const SiteOptions& options, const std::string& fault, bool by_time) {
   SimSite site(options);
   const Duration from = options.crowd_from;
   const Duration end = options.length;
   std::vector<SimSite::Totals> totals;
   for (Duration at = 0s; at <= end; at += kSample) {
+    for (Duration t = at - kSample + 50ms; TRIAL(DUMP, 0) > 0 && t <= at && at >= from; t += 50ms) { site.run_until(t); site.dump(); }
     site.run_until(at);
     totals.push_back(site.totals);
+    if (at > from && (at - from) % 1s == 250ms && at - from > 1s) print_jump(site, at - 1250ms);
+    if (TRIAL(LAGS, 0) > 0 && (at == from || at == from + 1s)) {
+      std::map<int, std::multiset<int>> by;
+      for (NodeId n = 0; n < options.nodes; ++n) by[static_cast<int>(site.stolen_from(n) * 10)].insert(site.lag_of(n));
+      for (auto& [s, l] : by) fmt::print("LAG stolen {}0: n {} min {} med {} p90 {} max {}\n", s, l.size(), *l.begin(), *std::next(l.begin(), l.size() / 2), *std::next(l.begin(), l.size() * 9 / 10), *l.rbegin());
+    }
     if (at == from + kFaultAfter) inflict(site, options.nodes, fault);
   }
   site.run_until(end + 10s);
+  print_jump(site, end - 1s);
 
   for (Duration at = 0s; by_time && at < end; at += kSample) {
     fmt::print("{:.2f} s: crowd {}, rest {}; {}\n", to_ms(at) / 1000, waits(site, true, at, at + kSample),

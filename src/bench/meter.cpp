@@ -1,5 +1,6 @@
 #include "bench/meter.h"
 
+#include "base/processors.h"
 #include <algorithm>
 #include <fstream>
 #include <future>
@@ -27,19 +28,12 @@ Meter::Meter(const Testbed& testbed, const Timeline& timeline, double from_ms, c
   });
 }
 
-// The first line of /proc/stat sums all processors. Its eighth number is stolen time, and later ones repeat
-// parts of the first two.
 void Meter::sample_machine() {
-  std::ifstream stat("/proc/stat");
-  std::string label;
-  std::array<double, 8> ticks{};
-  stat >> label;
-  for (double& each : ticks) stat >> each;
-  if (!stat) return;
-  // The kernel's idle and waiting times may step back a little, which a Counter would take for a restart.
-  machine_ticks_.see(
-      std::max(machine_ticks_.last.value_or(0), std::accumulate(ticks.begin(), ticks.end(), 0.0)));
-  stolen_ticks_.see(std::max(stolen_ticks_.last.value_or(0), ticks.back()));
+  const auto ticks = ProcessorTicks::read();
+  if (!ticks) return;
+  // A Counter would take a step back for a restart.
+  machine_ticks_.see(std::max(machine_ticks_.last.value_or(0), static_cast<double>(ticks->all)));
+  stolen_ticks_.see(std::max(stolen_ticks_.last.value_or(0), static_cast<double>(ticks->stolen)));
 }
 
 void Meter::sample() {

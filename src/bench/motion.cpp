@@ -1,5 +1,6 @@
 #include "bench/motion.h"
 
+#include "flow/trial.h"
 #include <algorithm>
 #include <array>
 #include <numbers>
@@ -84,7 +85,7 @@ class Person {
   void follow_crowd(double before_ms, double& now_ms) {
     const Crowd* crowd = crowd_at(now_ms);
     if (crowd == nullptr) return;
-    const double jump_ms = now_ms - std::fmod(now_ms - crowd->start_ms, kCrowdJumpsEveryMs);
+    const double jump_ms = now_ms - std::fmod(now_ms - crowd->start_ms, TRIAL(JUMP_MS, kCrowdJumpsEveryMs));
     if (jump_ms <= before_ms + 1e-6) return;
     now_ms = jump_ms;
     jump(crowd->scan % scans_.size());

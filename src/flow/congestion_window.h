@@ -53,6 +53,7 @@ class CongestionWindow {
       round_trip_ = std::min(std::max(now - *since, least), kLongestRoundTrip);
   }
 
+  void open_wide() { size_ = most_; }
   // The link has slowed so much that nothing is known of it.
   void restart() { size_ = std::min(size_, kLeastSize); }
 

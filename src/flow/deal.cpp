@@ -15,6 +15,10 @@ constexpr std::size_t kLeastExtentsEach = 2;  // With fewer, a deal is not even.
 constexpr float kWeak = 0.5F;  // Below this share a node gives up work. Noise alone seldom takes it so low.
 constexpr std::uint64_t kDraws = 256;
 constexpr std::size_t kStripes = 6;
+constexpr int kMostRedraws = 8;
+constexpr Duration kStale = 1s;  // What a node said so long ago may have changed.
+constexpr Duration kRound = 6s;  // A slow machine mostly stays so for longer.
+constexpr Duration kBetweenGreetings = 25ms;
 
 float share_of(const Peer& peer) { return peer.down ? 0 : peer.share(); }
 
@@ -27,7 +31,8 @@ Peer* choose(Peers& peers, std::span<const NodeId> column, std::size_t team, std
   if (others == 0) return share_of(*best) > needed ? best : nullptr;
   for (std::size_t tried = 0; tried < others && (tried == 0 || share_of(*best) == 0); ++tried) {
     Peer& other = peers[column[(team + 1 + (((hash / kDraws) + tried) % others)) % column.size()]];
-    if (share_of(*best) <= needed * share_of(other)) best = &other;
+    const float capacity = TRIAL(SCATTER, 1) > 0 ? peers.capacity(other) : 1;
+    if (share_of(*best) <= needed * share_of(other) * capacity) best = &other;
   }
   return share_of(*best) > 0 ? best : nullptr;
 }
@@ -43,16 +48,20 @@ std::size_t count_teams(std::size_t members, std::size_t extents) {
   return std::min(std::bit_ceil((members + largest - 1) / largest), std::bit_floor(members));
 }
 
-std::vector<NodeId> usual_lenders(std::span<const NodeId> members, NodeId node) {
-  if (members.size() <= kFewMembers) return {};
+NodeId deputy_of(std::span<const NodeId> members, NodeId relay, ExtentId extent) {
   const std::size_t teams = count_teams(members.size());
-  const std::size_t own = index_of(members, node);
-  std::vector<NodeId> lenders;
-  for (std::size_t at = 0; at < members.size(); ++at) {
-    if (members[at] != node && (at / teams == own / teams || at % teams == own % teams))
-      lenders.push_back(members[at]);
-  }
-  return lenders;
+  if (teams == 1) return kAnyNode;
+  const std::size_t at = index_of(members, relay);
+  const std::size_t deputy = (at / teams * teams) + ((at + 1 + (mix64(extent) % (teams - 1))) % teams);
+  return deputy < members.size() ? members[deputy] : kAnyNode;
+}
+
+std::optional<NodeId> Rounds::next(std::span<const NodeId> members, NodeId self, Time now) {
+  if (now < due_at_) return std::nullopt;
+  due_at_ = now + std::max(kRound / std::max<int>(members.size(), kFewMembers), kBetweenGreetings);
+  if (members.size() <= kFewMembers) return std::nullopt;
+  const NodeId node = members[(index_of(members, self) + ++greeted_) % members.size()];
+  return node == self ? std::nullopt : std::optional(node);
 }
 
 Place lender_of(std::uint32_t lot, const Holders& holders, bool striped) {
@@ -61,14 +70,31 @@ Place lender_of(std::uint32_t lot, const Holders& holders, bool striped) {
 }
 
 Deal::Deal(Peers& peers, std::span<const NodeId> members, std::size_t teams, std::uint64_t team,
-           std::uint64_t salt)
+           std::uint64_t salt, Time now)
     : members_(members.begin(), members.end()), teams_(teams), salt_(static_cast<std::uint32_t>(salt)) {
   MT_CHECK(teams > 0 && teams <= members.size());
-  for (std::size_t first = 0; first + teams <= members.size(); first += teams)
+  for (std::size_t first = 0; first + teams <= members.size(); first += teams) {
     chosen_.push_back(choose(peers, members.subspan(first, teams), team % teams, mix64(team + mix64(first))));
+    Peer& own = peers[members[first + (team % teams)]];
+    kept_.push_back(TRIAL(SCATTER, 1) > 0 ? peers.capacity(own) : 1);
+    if (kept_.back() < 1 && now - own.heard_at >= kStale) peers.probe(own, now);
+  }
 }
 
-// It is in the lender's own team, so a node needs connections to only one team.
+// What a slow node does not keep is scattered over its team, which the job asks anyway. The draws depend only
+// on the lot, so a small change of capacity moves few lots.
+Peer* Deal::node_for(std::uint32_t lot) const {
+  std::size_t column = column_of(lot);
+  std::uint64_t hash = lot;
+  for (int redraws = 0; redraws < kMostRedraws && kept_[column] < 1; ++redraws) {
+    hash = mix64(hash + salt_);
+    if (static_cast<float>(hash % kDraws) < kept_[column] * kDraws) break;
+    column = (hash >> 32) * kept_.size() >> 32;
+  }
+  return chosen_[column];
+}
+
+// It is in the lender's own team, so a lender's loans go to a few nodes, in large messages.
 NodeId Deal::relay_for(std::uint32_t lot, NodeId lender) const {
   return members_[(column_of(lot) * teams_) + (index_of(members_, lender) % teams_)];
 }

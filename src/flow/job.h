@@ -71,8 +71,8 @@ class Job {
   [[nodiscard]] virtual std::span<const NodeId> nodes() const = 0;
   // A number that is the same in all jobs, and by which the extents of any one job are spread evenly.
   [[nodiscard]] virtual std::uint32_t lot_of(ExtentId extent) const { return mix64(extent) >> 32; }
-  // A caching node to ask before the holders, or kAnyNode.
-  [[nodiscard]] virtual NodeId relay_of(ExtentId /*extent*/) const { return kAnyNode; }
+  // The caching nodes of which one is asked before the holders, the best first. Either may be kAnyNode.
+  [[nodiscard]] virtual std::array<NodeId, 2> relays_of(ExtentId /*extent*/) const { return {kAnyNode, kAnyNode}; }
   // False if the job can do without an extent that `split` listed.
   [[nodiscard]] virtual bool needs(ExtentId /*extent*/) const { return true; }
   // Nodes are about to be asked for the first time. Returns extents to read ahead for later jobs.
@@ -101,6 +101,7 @@ class Job {
   std::size_t loan_cost = 0;     // The credit of a whole extent. With 0, only holders are asked.
   bool striped = false;          // Only the first holders have whole units.
   bool salvages = false;         // If it cannot be whole, it still wants all that can be had.
+  bool borrows = false;          // A whole crowd waits for it.
   bool takes_asides = false;     // See wire::kAside.
   bool costly_in_parts =
       false;  // A cube's extents take far more bytes than it does, so it stays whole on any link.

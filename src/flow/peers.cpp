@@ -9,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "flow/trial.h"
 #include "wire/knock.h"
 
 namespace microtome::flow {
@@ -32,6 +33,11 @@ constexpr Duration kDoubleLoad = 40ms;    // A busy node that keeps an ask this 
 constexpr double kNearlyAll = 0.9;        // This and the next are parts of the nodes.
 constexpr double kMostThatQueue = 0.85;
 constexpr int kSmoothing = 32;  // In asks.
+
+// A machine's pace is the time that its host leaves it, over the mean of that. Viewers use about half of it.
+constexpr float kFullPace = 0.95F;
+constexpr float kUselessPace = 0.45F;
+constexpr float kLeastCapacity = 0.2F;  // Less is not worth the messages.
 
 constexpr Duration kQueueMemory = 3s;
 constexpr Duration kLeastBusyProof = 700ms;
@@ -109,9 +115,25 @@ void Peers::on_gap(Time began, Time now, Duration excused) {
   gap_ended_at_ = held_up_at_ = now;
 }
 
+void Peers::on_stolen(Peer& peer, std::uint8_t percent) {
+  percent = std::min<std::uint8_t>(percent, 99);
+  told_stolen_ += peer.stolen_percent ? 0 : 1;
+  total_stolen_percent_ += percent - std::exchange(peer.stolen_percent, percent).value_or(0);
+}
+
+float Peers::capacity(const Peer& peer) const {
+  if (peer.stolen_percent.value_or(0) == 0) return 1;
+  const float pace = static_cast<float>((100 - *peer.stolen_percent) * told_stolen_) /
+                     static_cast<float>((100 * told_stolen_) - total_stolen_percent_);
+  const float useless = TRIAL(USELESS, kUselessPace);
+  const float part = std::min((pace - useless) / (static_cast<float>(TRIAL(FULL, kFullPace)) - useless), 1.0F);
+  return part < kLeastCapacity ? 0 : part;
+}
+
 void Peers::on_pong(Peer& peer, const wire::Pong& pong, Time now) {
   peer.revision = pong.revision;
   peer.set_mean_lag(pong.mean_lag_percent);
+  on_stolen(peer, pong.stolen_percent);
   if (pong.number != 0) on_alive(peer, now - ((stamp_of(now) - pong.number) * 1ms));
 }
 

@@ -54,6 +54,7 @@ struct Peer {
   std::optional<std::uint8_t> untold_lag;  // In percent. The next ask tells it.
   Duration cut_at{};                       // On the listening clock: when it last lost weight.
   bool slow_disks = false;                 // They have cost it weight, which it has yet to regain.
+  std::optional<std::uint8_t> stolen_percent;  // Of its machine's time, as it last said.
   float load = 0;                          // The busy part of its time, as it last said.
   double disk_wait_ms = 0;                 // The longest that its disks have lately kept an ask. It fades.
   double queue_ms = 0;                     // The same for its thread's other work.
@@ -115,7 +116,8 @@ class Peers {
   void set_uploading_since(Time time) { uploading_since_ = time; }
   void on_heard(Peer& peer, Time now);
   static void on_alive(Peer& peer, Time at) { peer.alive_at = std::max(peer.alive_at, at); }
-  static void on_pong(Peer& peer, const wire::Pong& pong, Time now);
+  void on_stolen(Peer& peer, std::uint8_t percent);
+  void on_pong(Peer& peer, const wire::Pong& pong, Time now);
   void on_queued(Peer& peer, Time now);
   void on_handshake(Peer& peer, Time now);
   void on_lost(Peer& peer, const Error& reason, Time now);
@@ -144,6 +146,9 @@ class Peers {
   // Lets weights recover, and tries the nodes that are out of reach again, more often if they are `needed`.
   void advance(Time now, Duration clock, Duration passed, bool needed);
 
+  // The part of a crowd's work that the node can bear, by what its host steals. A jump needs spare time, of
+  // which lags and loads show nothing until it is too late. All clients agree on it, and it changes slowly.
+  [[nodiscard]] float capacity(const Peer& peer) const;
   // How long the node has left a probe unanswered.
   [[nodiscard]] Duration silence(const Peer& peer, Time now) const {
     return peer.probed_at ? now - std::max(*peer.probed_at, awake_since_) : Duration{};
@@ -202,6 +207,8 @@ class Peers {
   Time long_queue_at_;  // Some node last told of one.
   Time backlogged_at_;  // Some node's bytes were long on their way, so a silent one's may be too.
   double total_load_ = 0;
+  int total_stolen_percent_ = 0;
+  int told_stolen_ = 0;  // The nodes that count in that.
   Duration usual_wait_ = kSilence / 8;  // A guess that is safe for a new client's handshakes.
   Duration usual_transit_ = usual_wait_;
 };

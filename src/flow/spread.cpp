@@ -136,12 +136,12 @@ bool Spread::is_hot(const Job& job, Time now) {
   return false;
 }
 
-std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id) {
+std::unique_ptr<Deal> Spread::deal(const Job& job, JobId id, Time now) {
   // A client keeps to one of the largest teams, so that it needs fewer connections, and its small jobs go to
   // the parts of that in turn. A gateway stands for many viewers, so it goes round all teams.
   const std::size_t teams = teams_for(job);
   const std::size_t stride = job.order.caller ? 1 : count_teams(members_.size());
-  return std::make_unique<Deal>(peers_, members_, teams, seed_ + (id * stride % teams), job.order.nonce);
+  return std::make_unique<Deal>(peers_, members_, teams, seed_ + (id * stride % teams), job.order.nonce, now);
 }
 
 }  // namespace microtome::flow

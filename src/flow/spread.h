@@ -40,7 +40,7 @@ class Spread {
 
   [[nodiscard]] bool is_hot(const Job& job, Time now);
   // For a job whose version is.
-  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id);
+  [[nodiscard]] std::unique_ptr<Deal> deal(const Job& job, JobId id, Time now);
 
  private:
   struct Heat {

@@ -1,14 +1,12 @@
 #include "node/borrower.h"
 
 #include "base/metrics.h"
-#include "flow/deal.h"
 
 namespace microtome::node {
 namespace {
 
 constexpr std::size_t kCacheShare = 4;  // Borrowed extents fill at most one part in so many of the cache.
 constexpr Duration kUpkeepInterval = 250ms;
-constexpr Duration kBetweenConnections = 100ms;
 constexpr Duration kPatience = Leases::kLeastTerm - kUpkeepInterval;
 constexpr std::size_t kBlobPadding = 64;  // As store::Found promises.
 
@@ -24,16 +22,32 @@ Meters& meters() {
 
 using Done = decltype(store::Reads::done);
 
-// The cache decodes a blob on the thread that asked for it.
+// The blobs that have come for one job, and wait for the thread that asked for them.
+struct Arrived {
+  std::mutex mutex;
+  std::vector<std::pair<ExtentId, Bytes>> blobs;
+};
+
+// The cache decodes a blob on that thread, and then wakes each of a crowd's sessions. So it is given at once
+// all that have come.
 ops::LoanJob::OnBlob finisher(Done done, wire::Loop& loop) {
-  return [done = std::move(done), &loop](ExtentId extent, ByteView blob) {
+  return [done = std::move(done), &loop, arrived = std::make_shared<Arrived>()](ExtentId extent, ByteView blob) {
     Bytes copy;
     std::fill_n(copy.spare(blob.size() + kBlobPadding) + blob.size(), kBlobPadding, std::byte{});
     copy.append(blob);
     meters().extents += blob.empty() ? 0 : 1;
-    loop.post([done, extent, copy = std::move(copy)] {
-      done(std::array{
-          store::Found{extent, copy.empty() ? store::Outcome::late : store::Outcome::ok, copy.view()}});
+    const std::scoped_lock lock(arrived->mutex);
+    arrived->blobs.emplace_back(extent, std::move(copy));
+    if (arrived->blobs.size() > 1) return;
+    loop.post([done, arrived] {
+      std::unique_lock own(arrived->mutex);
+      const auto blobs = std::exchange(arrived->blobs, {});
+      own.unlock();
+      std::vector<store::Found> found;
+      found.reserve(blobs.size());
+      for (const auto& [id, bytes] : blobs)
+        found.push_back({id, bytes.empty() ? store::Outcome::late : store::Outcome::ok, bytes.view()});
+      done(found);
     });
   };
 }
@@ -63,13 +77,13 @@ void Borrower::take(const Demand& demand, store::Reads& reads, wire::Loop& loop)
   const bool borrows = demand.may_borrow && connect(now);
   const auto is_member = [&](NodeId node) { return std::ranges::binary_search(members_, node); };
   for (const ExtentId extent : std::exchange(reads.extents, {})) {
-    auto [holders, relay] = named.of.at(extent);
-    if (relay == neighbours_.self || !is_member(relay)) relay = kAnyNode;
+    const ops::Lenders::Way& way = named.of.at(extent);
+    const Holders& holders = way.holders;
     if (holders.contains(neighbours_.self)) {
       reads.extents.push_back(extent);
     } else if (borrows && std::ranges::all_of(holders, is_member) &&
                leases_.grant({demand.version, extent, demand.type}, now)) {
-      lenders.of.emplace(extent, ops::Lenders::Way{holders, relay});
+      lenders.of.emplace(extent, way.from(neighbours_.self, members_, extent));
     } else {
       declined.push_back({extent, store::Outcome::late});
     }
@@ -88,13 +102,12 @@ void Borrower::take(const Demand& demand, store::Reads& reads, wire::Loop& loop)
 }
 
 void Borrower::prepare(Time now) {
-  if (now < prepares_at_.load() || now < prepares_at_.exchange(now + kBetweenConnections)) return;
+  if (now < prepares_at_.load()) return;
   const std::scoped_lock lock(mutex_);
-  if ((!engine_ && neighbours_.roster().size() <= flow::kFewMembers) || !connect(now)) return;
-  const std::vector<NodeId> lenders = flow::usual_lenders(members_, neighbours_.self);
-  if (lenders.empty()) return;
-  const NodeId next = lenders[(neighbours_.self + prepared_++) % lenders.size()];
-  engine_->loop().post([this, next] { engine_->connect({&next, 1}); });
+  if (engine_ || neighbours_.roster().size() > flow::kFewMembers) connect(now);
+  const std::optional<NodeId> next = rounds_.next(members_, neighbours_.self, now);
+  prepares_at_ = rounds_.due_at();
+  if (next) engine_->loop().post([this, node = *next] { engine_->greet(node); });
 }
 
 bool Borrower::connect(Time now) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "flow/deal.h"
 #include "node/extent_cache.h"
 #include "node/leases.h"
 #include "node/neighbours.h"
@@ -24,8 +25,7 @@ class Borrower {
   // Takes out of `reads` those of extents that only other nodes hold. Each ends later on `loop`, as `late` if
   // it is not worth borrowing or cannot be had now.
   void take(const Demand& demand, store::Reads& reads, wire::Loop& loop);
-  // Call it for each ask of a viewer. Now and then it connects to one more of the node's usual lenders, so
-  // that a crowd waits for no handshake.
+  // Call it for each ask of a viewer. Now and then it greets the next node of its rounds.
   void prepare(Time now);
 
  private:
@@ -35,7 +35,7 @@ class Borrower {
   const Neighbours neighbours_;
   std::atomic<Time> prepares_at_;
   std::mutex mutex_;
-  std::size_t prepared_ = 0;
+  flow::Rounds rounds_;
   Leases leases_;
   std::vector<NodeId> members_;  // In rising order.
   Time listed_at_;

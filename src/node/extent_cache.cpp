@@ -202,8 +202,7 @@ void ExtentCache::on_read(Key key, std::span<const store::Found> found) {
     arrival.extent.voxels = arena_.get() + *offset;
   }
 
-  absl::InlinedVector<AskerPtr, kUsual> askers;
-  absl::InlinedVector<Arrival, kUsual> owed;  // One for each of those.
+  absl::InlinedVector<std::pair<AskerPtr, Arrival>, kUsual> owed;
   std::unique_lock lock(mutex_);
   for (const Arrival& arrival : arrivals) {
     key.extent = arrival.extent.id;
@@ -218,15 +217,19 @@ void ExtentCache::on_read(Key key, std::span<const store::Found> found) {
       // One who insists may have joined a read that was allowed to be late.
       const bool again =
           arrival.kind == Kind::late && (load.withdrawn || (asker->demand.insist && !load.insisted));
-      owed.push_back({asker->demand.task, again ? Kind::retry : arrival.kind, arrival.extent});
-      askers.push_back(std::move(asker));
+      const Arrival own{asker->demand.task, again ? Kind::retry : arrival.kind, arrival.extent};
+      owed.emplace_back(std::move(asker), own);
     }
     loading_.erase(entry);
   }
   lock.unlock();
-  for (std::size_t first = 0, end = 0; first < askers.size(); first = end) {
-    while (end < askers.size() && askers[end] == askers[first]) ++end;
-    askers[first]->reader.deliver(askers[first]->demand, std::span(owed).subspan(first, end - first));
+  // A crowd has many askers of each extent, and a delivery to another thread costs a wake-up.
+  if (owed.size() > arrivals.size())
+    std::ranges::sort(owed, {}, [](const auto& entry) { return std::pair(entry.first.get(), entry.second.extent.id); });
+  for (auto next = owed.begin(); next != owed.end();) {
+    const AskerPtr& asker = next->first;
+    for (arrivals.clear(); next != owed.end() && next->first == asker; ++next) arrivals.push_back(next->second);
+    asker->reader.deliver(asker->demand, arrivals);
   }
 }
 

@@ -26,7 +26,9 @@ class SessionHost {
   // See flow::MeanLag, for the whole node.
   virtual void on_lag(std::uint8_t /*percent*/) {}
   [[nodiscard]] virtual std::uint8_t mean_lag_percent() const { return 0; }
-  // See flow::MeanStrain, likewise.
+  // See StolenMeter.
+  [[nodiscard]] virtual std::uint8_t stolen_percent() const { return 0; }
+  // See flow::MeanStrain, for the whole node too.
   [[nodiscard]] virtual flow::Poll poll() const { return {}; }
   // Null if it casts no rays.
   [[nodiscard]] virtual const RayHost* ray_host() const { return nullptr; }

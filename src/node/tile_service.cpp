@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "base/processors.h"
 #include "base/sleep.h"
 #include "flow/lag.h"
 #include "flow/strain.h"
@@ -99,6 +100,7 @@ class SocketSession : public wire::Session, SessionHost {
   [[nodiscard]] const RayHost* ray_host() const override { return &rays_; }
   void on_lag(std::uint8_t percent) override { reports_.lag.add(percent, now()); }
   [[nodiscard]] std::uint8_t mean_lag_percent() const override { return reports_.lag.percent(now()); }
+  [[nodiscard]] std::uint8_t stolen_percent() const override { return microtome::stolen_percent(now()); }
   [[nodiscard]] flow::Poll poll() const override { return reports_.strain.get(now()); }
 
   const TileService::NameCheck check_name_;

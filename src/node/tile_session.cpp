@@ -211,7 +211,7 @@ void TileSession::answer(Task& task, Fill fill) {
                            .popularity = task.popularity,
                            .mean_lag_percent = host_.mean_lag_percent(),
                            .disks_busy_percent = poll.disks_busy_percent,
-                           .strain = poll.strain});
+                           .strain = poll.strain, .stolen_percent = host_.stolen_percent()});
 }
 
 void TileSession::arrive(const Arrival& arrival) {

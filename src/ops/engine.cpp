@@ -87,6 +87,11 @@ void Engine::connect(std::span<const NodeId> nodes) {
   pump_.after(0s);
 }
 
+void Engine::greet(NodeId node) {
+  gather_.greet(node, Clock::now());
+  pump_.after(0s);
+}
+
 std::vector<NodeId> Engine::watch(std::span<const NodeId> nodes, const flow::Deadline& deadline) {
   pump();
   pump_.after(0s);

@@ -65,6 +65,7 @@ class Engine : private flow::Port {
   // These three are as in flow::Gather.
   [[nodiscard]] bool in_reach(NodeId node) { return gather_.in_reach(node); }
   void connect(std::span<const NodeId> nodes);
+  void greet(NodeId node);
   std::vector<NodeId> watch(std::span<const NodeId> nodes, const flow::Deadline& deadline);
 
  private:

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "flow/deal.h"
 #include "geometry/cut_code.h"
 #include "geometry/extent.h"
 
@@ -27,6 +28,12 @@ Lenders::Lenders(const wire::Ask& ask) : scan(ask.order.scan), nonce(ask.order.n
     all.emplace_back(ask.extents[all.size()],
                      Way{{first, second}, relays.empty() ? kAnyNode : relays[all.size()]});
   of.insert(all.begin(), all.end());
+}
+
+Lenders::Way Lenders::Way::from(NodeId self, std::span<const NodeId> members, ExtentId extent) const {
+  if (relay == self || !std::ranges::binary_search(members, relay)) return {holders};
+  const NodeId other = flow::deputy_of(members, relay, extent);
+  return {holders, relay, other == self ? kAnyNode : other};
 }
 
 Result<LoanJob::Terms> LoanJob::Terms::parse(ByteView parameters) {
@@ -73,6 +80,7 @@ LoanJob::LoanJob(Terms terms, Lenders lenders, OnBlob on_blob)
   order = {kName, std::string(text_of(parameters.view())), std::move(lenders.scan), lenders.nonce};
   answer_cost = geometry::extent_bytes(terms.type);
   salvages = true;                          // So no other node than the holders is searched.
+  borrows = true;
   pacer = std::make_shared<flow::Pacer>();  // A loan relieves a busy holder, so it must not rest for one.
   std::set<NodeId> nodes;
   for (const auto& [extent, way] : awaited_) nodes.insert(way.holders.begin(), way.holders.end());

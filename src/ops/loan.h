@@ -23,6 +23,10 @@ struct Lenders {
   struct Way {
     Holders holders;
     NodeId relay = kAnyNode;  // Another caching node, which is asked before them.
+    NodeId deputy = kAnyNode;  // It is asked in place of a slow relay.
+
+    // As the node `self` is to take it. The relay asks no other caching node, and the deputy only the relay, so no nodes wait for each other.
+    [[nodiscard]] Way from(NodeId self, std::span<const NodeId> members, ExtentId extent) const;
   };
 
   std::string scan;
@@ -56,7 +60,7 @@ class LoanJob : public flow::Job {
   Result<> merge(ExtentId extent, ByteView answer) override;
   void finish(Result<> outcome) override;
   [[nodiscard]] std::span<const NodeId> nodes() const override { return nodes_; }
-  [[nodiscard]] NodeId relay_of(ExtentId extent) const override { return awaited_.at(extent).relay; }
+  [[nodiscard]] std::array<NodeId, 2> relays_of(ExtentId extent) const override { return {awaited_.at(extent).relay, awaited_.at(extent).deputy}; }
   [[nodiscard]] bool needs(ExtentId /*extent*/) const override { return false; }
 
  private:

@@ -80,6 +80,7 @@ Bytes Pong::frame(std::size_t padding_bytes) const {
     out.put(static_cast<std::uint8_t>(rushed ? kRushed : 0));
     put_text(out, std::string(padding_bytes, 0));
     out.put(mean_lag_percent);
+    out.put(stolen_percent);
   }
   return out;
 }
@@ -89,6 +90,7 @@ Pong Pong::parse(ByteView body) {
   Pong pong{in.get<std::uint32_t>(), in.get<Revision>(), (in.get<std::uint8_t>() & kRushed) != 0};
   get_text(in);
   pong.mean_lag_percent = in.get<std::uint8_t>();
+  pong.stolen_percent = in.get<std::uint8_t>();
   return pong;
 }
 

@@ -66,7 +66,8 @@ struct Pong {
   std::uint32_t number = 0;  // Of the ping that it answers, or 0.
   Revision revision = kRevision;
   bool rushed = false;                // As `in_rush` says on the node.
-  std::uint8_t mean_lag_percent = 0;  // As in Answers.
+  std::uint8_t mean_lag_percent = 0;  // This and the next are as in Answers.
+  std::uint8_t stolen_percent = 0;
 
   [[nodiscard]] Bytes frame(std::size_t padding_bytes = 0) const;
   static Pong parse(ByteView body);
@@ -160,6 +161,8 @@ struct Answers {
   std::uint8_t mean_lag_percent = 0;    // Of what all clients have told the node. See flow::MeanLag.
   std::uint8_t disks_busy_percent = 0;  // This and the next are a flow::Poll.
   std::uint16_t strain = 0;
+  std::uint8_t stolen_percent = 0;  // Of its machine's time, lately, by the host of that.
+  std::array<std::uint8_t, 3> unused{};
 
   static Result<Answers> parse(ByteView body);
 };

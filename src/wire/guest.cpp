@@ -1,5 +1,6 @@
 #include "wire/guest.h"
 
+#include "base/processors.h"
 #include "wire/audit.h"
 #include "wire/callers.h"
 #include "wire/knock.h"
@@ -147,9 +148,10 @@ class SocketGuest final : public Guest,
  private:
   // It repeats the ping's number.
   [[nodiscard]] Bytes pong_for(ByteView ping) const {
-    return Pong{.number = ByteReader(ping).get<std::uint32_t>(),
-                .mean_lag_percent = shared_.mean_lag_percent()}
-        .frame();
+    return pong(ByteReader(ping).get<std::uint32_t>(), false).frame();
+  }
+  [[nodiscard]] Pong pong(std::uint32_t number, bool rushed) const {
+    return {.number = number, .rushed = rushed, .mean_lag_percent = shared_.mean_lag_percent(), .stolen_percent = stolen_percent(Clock::now())};
   }
 
   Result<> greet(Kind kind, ByteView body) {
@@ -168,7 +170,7 @@ class SocketGuest final : public Guest,
     } else {
       admit(MT_TRY(authenticate({hello.token})), hello.token);
     }
-    send(Pong{.rushed = in_rush(), .mean_lag_percent = shared_.mean_lag_percent()}.frame(
+    send(pong(0, in_rush()).frame(
         hello.tests_path ? Hello::kPathTestBytes : 0));
     return {};
   }

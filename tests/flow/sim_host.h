@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <numbers>
+#include <numeric>
+#include <optional>
 
 #include "bench/random.h"
 
@@ -37,12 +39,18 @@ class SimHost {
     return host;
   }
 
+  [[nodiscard]] double stolen() const { return stolen_; }
+  // What the machine can know of that: as a StolenMeter gives it, and so a second or two behind.
+  [[nodiscard]] std::uint8_t told_percent() const { return std::lround(100 * told_.value_or(stolen_)); }
   [[nodiscard]] bool steals() const { return stolen_ > 0; }
 
   // The length of a run that begins at that age, and of the pause after it. The age never falls.
   std::pair<Duration, Duration> draw(bench::Random& random, Duration age) {
     const bool shifts = theft_.most > 0;
-    for (; shifts && age >= (seconds_ + 1) * 1s; ++seconds_) wander(kMemory);
+    for (; shifts && age >= (seconds_ + 1) * 1s; ++seconds_) {
+ told_ = std::midpoint(told_.value_or(stolen_), stolen_);
+ wander(kMemory);
+}
     const auto times = [&](double factor) {
       return std::chrono::duration_cast<Duration>((shifts ? kLeastPause : median_) * factor);
     };
@@ -69,6 +77,7 @@ class SimHost {
   }
 
   double stolen_ = 0;
+  std::optional<double> told_;
   Duration median_{};
   bench::Random random_{0};
   Theft theft_;
@@ -82,6 +91,9 @@ class Pauses {
   Pauses() = default;
   Pauses(std::uint64_t seed, Time start, const SimHost& host)
       : random_(seed), host_(host), start_(start), begins_at_(start), ends_at_(start) {}
+
+  [[nodiscard]] std::uint8_t told_percent() const { return host_.told_percent(); }
+  [[nodiscard]] double stolen() const { return host_.stolen(); }
 
   // When work that is ready at `from` ends. No call may name a time before the last one's result.
   Time finish(Time from, Duration work) {

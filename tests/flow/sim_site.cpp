@@ -178,6 +178,10 @@ struct SimSite::Node : node::Extents {
   }
 
   std::uint32_t count_ask(const node::Demand& demand, std::span<const ExtentId> extents, Time now) override {
+    if (const auto next = rounds.next(members, id, site.now_); next && site.options_.nodes_connected) {
+      loans.gather.greet(*next, site.now_);
+      loans.pump();
+    }
     return popularity.count(demand.version, extents, demand.client, now, demand.lenders != nullptr);
   }
   void get(const node::Demand& demand, std::span<const ExtentId> extents,
@@ -218,8 +222,7 @@ struct SimSite::Node : node::Extents {
         const Time read_at = disks.at(mix64(extent + id) % disks.size()).take(current->clock, reading);
         end_load(read_at + kDiskLatency, *current, cached, extent, demand.version);
       } else if (demand.may_borrow) {
-        NodeId& relay = lenders.of.emplace(extent, demand.lenders->of.at(extent)).first->second.relay;
-        if (relay == id) relay = kAnyNode;
+        lenders.of.emplace(extent, demand.lenders->of.at(extent).from(id, members, extent));
       } else {
         site.totals.declined += found != nullptr ? 1 : 0;
         end_load(current->clock, *current, cached, extent, std::nullopt);
@@ -240,7 +243,6 @@ struct SimSite::Node : node::Extents {
           end_load(site.now_, thread, cached, extent, ByteReader(blob).get<VersionId>());
         });
     job->deadline = {site.now_};
-    job->pacer = loans.pacer;
     loans.gather.start(std::move(job));
     loans.pump();
   }
@@ -298,7 +300,8 @@ struct SimSite::Node : node::Extents {
     const VersionId version = MT_TRY(ops::LoanJob::Terms::parse(parameters)).version;
     const std::uint32_t weight = site.weight_of(*site.versions_.at(version));
     return leaf(weight * MT_TRY(ops::LoanJob::leaf(parameters)).work, weight * 2 * kCodingTime,
-                weight * kBlobBytes, [version](const geometry::ExtentView& extent, Bytes& out) {
+                weight * kBlobBytes, [=, this](const geometry::ExtentView& extent, Bytes& out) {
+ sent[site.versions_.at(version)->placement->holders(extent.id).contains(id) ? 0 : 1] += weight * kBlobBytes / 1e6;
                   ops::LoanJob::answer(version, extent.id, out,
                                        [&] { out.append({extent.voxels, sizeof version}); });
                 });
@@ -316,7 +319,9 @@ struct SimSite::Node : node::Extents {
   Thread* current = nullptr;
   Session* session = nullptr;  // The one that takes its turn.
   Caller loans;
-  const std::vector<NodeId> connected = usual_lenders(site.members(), id);
+  const std::vector<NodeId> members = site.members();
+  std::array<double, 3> sent{};
+  Rounds rounds;
   const ops::Operations operations{
       {"slice", [](ByteView parameters) { return running->slice_leaf(parameters); }},
       {"cubes", [](ByteView parameters) { return running->piece_leaf(parameters); }},
@@ -340,9 +345,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
         thread(to.threads[site.random_.below(to.threads.size())]),
         session(std::make_shared<node::TileSession>(*this, wire::Principal{}, to, to.operations)) {
     if (caller.node == nullptr && site.options_.viewers_connected) return;
-    if (caller.node != nullptr && site.options_.nodes_connected &&
-        std::ranges::binary_search(caller.node->connected, node.id))
-      return;
+    if (caller.node != nullptr && site.options_.nodes_connected) return;
     site.totals.handshakes += caller.node != nullptr ? 1 : 0;
     // Key exchanges run on two threads, which get a third of their time while the node is busy cutting.
     const Duration work = site.options_.handshake;
@@ -370,7 +373,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
           site.totals.pings += kind == Kind::ping ? 1 : 0;
           if (kind == Kind::ping)
             return send(wire::Pong{.number = ByteReader(body).get<std::uint32_t>(),
-                                   .mean_lag_percent = mean_lag_percent()}
+                                   .mean_lag_percent = mean_lag_percent(), .stolen_percent = stolen_percent()}
                             .frame()
                             .view());
           MT_CHECK(session->on_frame(kind, body));
@@ -393,6 +396,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
         site.random_.below(site.damage_one_in_) == 0)
       copy.span().back() ^= std::byte{1};
     queued_bytes += bytes;
+    if (caller.node == nullptr) node.sent[2] += bytes / 1e6;
     thread.clock += kSendTime;
     const Time sent_at = node.link().take(
         thread.clock, site.options_.message_time + time_for(bytes, site.options_.node_bytes_per_s));
@@ -436,6 +440,7 @@ struct SimSite::Connection : node::SessionHost, Node::Session {
   [[nodiscard]] Time now() const override { return std::max(thread.clock, site.now_); }
   [[nodiscard]] double load() const override { return thread.load; }
   [[nodiscard]] Duration unread_for() const override { return now() - came_at; }
+  [[nodiscard]] std::uint8_t stolen_percent() const override { return node.outbound.pauses.told_percent(); }
   void on_lag(std::uint8_t percent) override { node.mean_lag.add(percent, now()); }
   [[nodiscard]] std::uint8_t mean_lag_percent() const override { return node.mean_lag.percent(now()); }
 
@@ -577,6 +582,7 @@ class SimSite::SliceJob : public ops::VersionJob {
     Outcome& outcome = site_.outcomes[line_];
     outcome.wait = site_.now_ - deadline.asked_at;
     outcome.nodes = stats.nodes;
+    outcome.phases = stats.phases;
     if (!result) outcome.error = result.error();
   }
 
@@ -617,6 +623,18 @@ SimSite::SimSite(const SiteOptions& options)
   for (NodeId id = 0; id < options.nodes; ++id) nodes_.push_back(std::make_unique<Node>(*this, id));
   for (std::uint32_t k = 0; k < options.viewers; ++k) viewers_.push_back(std::make_unique<Viewer>(*this));
   make_trace();
+  // The nodes have been making their rounds, and viewers have met most nodes.
+  for (const auto& other : nodes_) {
+    const Bytes pong = wire::Pong{.stolen_percent = other->outbound.pauses.told_percent()}.frame();
+    for (const auto& node : nodes_) {
+      if (!options.nodes_connected || node == other) continue;
+      each_frame(pong.view(), [&](Kind kind, ByteView body) { MT_CHECK(node->loans.gather.on_frame(other->id, kind, body, now_)); });
+    }
+    for (const auto& viewer : viewers_) {
+      if (options.slow_machines == 0 || hosts_.between(0, 1) > TRIAL(MET, 0.6)) continue;
+      each_frame(pong.view(), [&](Kind kind, ByteView body) { MT_CHECK(viewer->caller.gather.on_frame(other->id, kind, body, now_)); });
+    }
+  }
 }
 
 SimSite::~SimSite() = default;
@@ -762,6 +780,21 @@ NodeId SimSite::busiest_borrower() const {
   return (*std::ranges::max_element(nodes_, {}, [](const auto& node) { return node->borrowed; }))->id;
 }
 
+double SimSite::stolen_from(NodeId id) const { return nodes_[id]->outbound.pauses.stolen(); }
+
+void SimSite::dump() {
+  std::string line = fmt::format("T {:.0f}", to_ms(now_ - kStart));
+  for (int k = 0; k < 4; ++k) {
+    std::vector<std::pair<double, NodeId>> v;
+    double sum = 0;
+    for (auto& n : nodes_) sum += v.emplace_back(k < 3 ? std::exchange(n->sent[k], 0) : std::max(0.0, to_ms(n->outbound.free_at - now_)), n->id).first;
+    std::ranges::sort(v, std::greater());
+    line += fmt::format(" | {} mean {:.1f} p90 {:.1f} top", std::array{"held", "relay", "tiles", "queue ms"}[k], sum / 240, v[24].first);
+    for (int j = 0; j < 3; ++j) line += fmt::format(" {:.1f}(n{} s{:.0f})", v[j].first, v[j].second, 100 * stolen_from(v[j].second));
+  }
+  fmt::print("{}\n", line);
+}
+int SimSite::lag_of(NodeId id) const { return nodes_[id]->mean_lag.percent(now_); }
 double SimSite::wait_ms(double quantile, bool of_crowd, Duration from, Duration until) const {
   std::vector<Duration> waits;
   for (const Outcome& outcome : outcomes) {

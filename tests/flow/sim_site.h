@@ -70,6 +70,7 @@ class SimSite {
     std::optional<Duration> wait;
     std::optional<Error> error;
     std::uint32_t nodes = 0;
+    Phases phases;
   };
   // Of all nodes, so far.
   struct Totals {
@@ -101,6 +102,9 @@ class SimSite {
   // The node that holds most first copies of the crowd's plane, and the holders of one extent of those.
   [[nodiscard]] Holders busiest_holders() const;
   [[nodiscard]] NodeId busiest_borrower() const;
+  void dump();
+  int lag_of(NodeId id) const;
+  [[nodiscard]] double stolen_from(NodeId id) const;
   // Of the requests that were made in that span. A failed, dropped or unfinished one counts as an hour.
   [[nodiscard]] double wait_ms(double quantile, bool of_crowd, Duration from, Duration until) const;
 

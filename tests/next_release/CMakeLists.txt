@@ -27,7 +27,7 @@ target_link_libraries(microtome_next PRIVATE microtome_commands)
 
 changed_copy(wire/frames.cpp
   "}\n\nResult<Hello> Hello::parse" "put_text(out, \"further\");\n}\n\nResult<Hello> Hello::parse"
-  "out.put(mean_lag_percent);" "out.put(mean_lag_percent); put_text(out, \"further\");")
+  "out.put(stolen_percent);" "out.put(stolen_percent); put_text(out, \"further\");")
 changed_copy(control/members/format_levels.cpp "{ return 2; }" "{ return 3; }")
 changed_copy(control/names/names.cpp
   "++entry.commit.serial;" "++entry.commit.serial; if (context.view.get()->settings.formats.written >= 3) entry.commit.format = 2;")
