@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "base/result.h"
 
@@ -15,6 +16,8 @@ constexpr std::size_t kLeastExtentsEach = 2;  // With fewer, a deal is not even.
 constexpr float kWeak = 0.5F;  // Below this share a node gives up work. Noise alone seldom takes it so low.
 constexpr std::uint64_t kDraws = 256;
 constexpr std::size_t kStripes = 6;
+constexpr int kEveningRounds = 4;
+constexpr float kLeastOdds = 0.1F;
 constexpr int kMostRedraws = 8;
 constexpr Duration kStale = 1s;  // What a node said so long ago may have changed.
 constexpr Duration kRound = 6s;  // A slow machine mostly stays so for longer.
@@ -44,7 +47,7 @@ std::size_t index_of(std::span<const NodeId> members, NodeId node) {
 }  // namespace
 
 std::size_t count_teams(std::size_t members, std::size_t extents) {
-  const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, kMaxTeam);
+  const std::size_t largest = std::clamp(extents / kLeastExtentsEach, 1UZ, static_cast<std::size_t>(TRIAL(TEAM, kMaxTeam)));
   return std::min(std::bit_ceil((members + largest - 1) / largest), std::bit_floor(members));
 }
 
@@ -67,6 +70,35 @@ std::optional<NodeId> Rounds::next(std::span<const NodeId> members, NodeId self,
 Place lender_of(std::uint32_t lot, const Holders& holders, bool striped) {
   const std::size_t each = striped ? kStripes : 1;
   return ((mix64(lot) % (1 + (each * (holders.size() - 1)))) + each - 1) / each;
+}
+
+Lending::Lending(Peers& peers, std::span<const Token> tokens, bool striped) : striped_(striped) {
+  if (striped || TRIAL(EVEN, 1) == 0) return;
+  boost::unordered_flat_map<std::uint16_t, std::pair<Holders, float>> units;
+  for (const Token& token : tokens) {
+    if (token.first_part == 0) units.try_emplace(token.unit, token.holders, 0).first->second.second += token.size;
+  }
+  for (int round = 0; round < kEveningRounds; ++round) {
+    for (const auto& [holders, extents] : units | std::views::values) {
+      float all = 0;
+      for (const NodeId node : holders) all += lenders_[node].odds;
+      for (const NodeId node : holders) lenders_[node].extents += extents * lenders_[node].odds / all;
+    }
+    for (auto& [node, lender] : lenders_)
+      lender.odds *= std::max(peers.capacity(peers[node]), kLeastOdds) / (std::exchange(lender.extents, 0) + 1);
+  }
+}
+
+Place Lending::lender_of(std::uint32_t lot, const Holders& holders) const {
+  std::array<float, Holders::kMaxCopies> sums{};
+  float all = 0;
+  for (Place place = 0; place < holders.size(); ++place) {
+    const auto found = lenders_.find(holders[place]);
+    if (found == lenders_.end()) return flow::lender_of(lot, holders, striped_);
+    sums[place] = all += found->second.odds;
+  }
+  const float drawn = all * static_cast<float>(mix64(lot) % kDraws) / kDraws;
+  return std::ranges::count_if(std::span(sums).first(holders.size() - 1), [&](float sum) { return sum <= drawn; });
 }
 
 Deal::Deal(Peers& peers, std::span<const NodeId> members, std::size_t teams, std::uint64_t team,
@@ -96,6 +128,7 @@ Peer* Deal::node_for(std::uint32_t lot) const {
 
 // It is in the lender's own team, so a lender's loans go to a few nodes, in large messages.
 NodeId Deal::relay_for(std::uint32_t lot, NodeId lender) const {
+  if (TRIAL(EVEN, 1) > 0) return members_[(column_of(lot) * teams_) + (mix64(~lot) % teams_)];
   return members_[(column_of(lot) * teams_) + (index_of(members_, lender) % teams_)];
 }
 

@@ -40,6 +40,25 @@ class Rounds {
 // as much of a cube as any other, so it lends less of it.
 Place lender_of(std::uint32_t lot, const Holders& holders, bool striped);
 
+// Which holder lends each extent of one job. A holder of several of its cubes would keep every column
+// waiting, so the holders have odds that even out what they lend, by their capacities.
+class Lending {
+ public:
+  Lending(Peers& peers, std::span<const Token> tokens, bool striped);
+
+  // The index among its holders. Jobs on nearby planes agree on most lots.
+  [[nodiscard]] Place lender_of(std::uint32_t lot, const Holders& holders) const;
+
+ private:
+  struct Lender {
+    float odds = 1;
+    float extents = 0;
+  };
+
+  bool striped_;
+  boost::unordered_flat_map<NodeId, Lender> lenders_;
+};
+
 class Deal {
  public:
   // The members are in rising order. `team` is any number of the client's, and all clients have one `salt`.

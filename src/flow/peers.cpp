@@ -125,8 +125,8 @@ float Peers::capacity(const Peer& peer) const {
   if (peer.stolen_percent.value_or(0) == 0) return 1;
   const float pace = static_cast<float>((100 - *peer.stolen_percent) * told_stolen_) /
                      static_cast<float>((100 * told_stolen_) - total_stolen_percent_);
-  const float useless = TRIAL(USELESS, kUselessPace);
-  const float part = std::min((pace - useless) / (static_cast<float>(TRIAL(FULL, kFullPace)) - useless), 1.0F);
+  const float useless = TRIAL(USELESS, 0.5);
+  const float part = std::min((pace - useless) / (static_cast<float>(TRIAL(FULL, 1)) - useless), 1.0F);
   return part < kLeastCapacity ? 0 : part;
 }
 
