@@ -31,12 +31,22 @@ def program(build: str) -> Path:
     return path
 
 
+def cluster_of(build: str) -> str:
+    """The folder of its cluster, both in the pack and at home. Builds share one, unless packed `--apart`."""
+    own = f"apart/{build.split('+')[0]}"
+    return own if (PACK / own / "keys").exists() else "."
+
+
+def keys(build: str) -> Path:
+    return PACK / cluster_of(build) / "keys"
+
+
 def environment(build: str = "") -> dict[str, str]:
     return {
         **os.environ,
         "LD_LIBRARY_PATH": str(PACK / "lib"),
         "MICROTOME_ETCD": str(PACK / "etcd"),
-        "MICROTOME_CLUSTER": str(PACK / "keys/admin.json"),
+        "MICROTOME_CLUSTER": str(keys(build) / "admin.json"),
         **dict(setting.split("=", 1) for setting in build.split("+")[1:]),
     }
 
@@ -116,9 +126,11 @@ class Machine:
     def role(self) -> str:
         return self.site.role(self.index)
 
-    @property
-    def node_dir(self) -> Path:
-        return self.home / "node"
+    def data(self, build: str) -> Path:
+        return self.home / cluster_of(build)
+
+    def node_dir(self, build: str) -> Path:
+        return self.data(build) / "node"
 
     def running(self) -> tuple[int, str] | None:
         """The process and the build of the node that was started here, if it still runs."""
@@ -127,7 +139,7 @@ class Machine:
             words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
         except (FileNotFoundError, ProcessLookupError):
             return None
-        return (int(pid), build) if str(self.node_dir) in words else None
+        return (int(pid), build) if str(self.node_dir(build)) in words else None
 
     def stop_node(self, first: signal.Signals = signal.SIGTERM) -> None:
         if running := self.running():
@@ -148,5 +160,5 @@ class Machine:
         running = self.running()
         if running is None or running[1] != build:
             self.stop_node()
-            node = spawn(build, self.home / "out.log", "node", "--dir", self.node_dir)
+            node = spawn(build, self.home / "out.log", "node", "--dir", self.node_dir(build))
             (self.home / "running").write_text(f"{node.pid} {build}")

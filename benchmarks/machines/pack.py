@@ -34,6 +34,9 @@ def main() -> None:
     parser.add_argument("--hosts", required=True, help="The machines' names, with {} for the index")
     parser.add_argument("--etcd", type=Path, required=True)
     parser.add_argument("--computed-disks", action="store_true", help="For `step.py --computed`")
+    parser.add_argument(
+        "--apart", action="append", default=[], metavar="NAME", help="This build gets a cluster of its own"
+    )
     arguments = parser.parse_args()
     folder: Path = arguments.folder
     builds = dict(build.split("=", 1) for build in arguments.builds)
@@ -45,11 +48,14 @@ def main() -> None:
         place_program(Path(source), folder / target, folder / "lib")
     for script in Path(__file__).parent.glob("*.py"):
         place(script, folder / script.name)
-    if not (folder / "keys").exists():
-        seeds = ",".join(arguments.hosts.format(index) for index in range(3))
-        init = [next(iter(builds.values())), "init", "--dir", folder / "keys", "--seed", seeds]
-        init += ["--computed-disks"] if arguments.computed_disks else []
-        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+    founders = {folder: next(iter(builds.values()))}
+    founders |= {folder / "apart" / name: builds[name] for name in arguments.apart}
+    seeds = ",".join(arguments.hosts.format(index) for index in range(3))
+    for cluster, founder in founders.items():
+        if not (cluster / "keys").exists():
+            init = [founder, "init", "--dir", cluster / "keys", "--seed", seeds]
+            init += ["--computed-disks"] if arguments.computed_disks else []
+            subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
 
 if __name__ == "__main__":

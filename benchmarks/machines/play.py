@@ -56,7 +56,7 @@ def restart_in_turn(machine: Machine, run: Run, build: str) -> float | None:
         return None
     sleep_until(run.zero + run.scenario.restarts_at[turn])
     machine.stop_node()
-    log = machine.node_dir / "node.log"
+    log = machine.node_dir(build) / "node.log"
     starts, began = log.read_bytes().count(b" serves on "), time.time()
     machine.run_node(build)
     while log.read_bytes().count(b" serves on ") == starts and time.time() < run.zero + run.scenario.seconds:

@@ -15,7 +15,7 @@ from typing import Any
 
 sys.dont_write_bytecode = True  # The folder stays as it was sent, so that it can be brought up to date.
 
-from machine import PACK, Machine, await_nodes, call, program, require, sleep_until  # noqa: E402
+from machine import Machine, await_nodes, call, keys, program, require, sleep_until  # noqa: E402
 from plan import SCENARIOS, Scenario, Site, timetable  # noqa: E402
 from play import keep_links_awake, serve, view  # noqa: E402
 
@@ -47,18 +47,20 @@ def start(machine: Machine, arguments: argparse.Namespace) -> None:
     site, build = machine.site, arguments.build
     if machine.role != "storage":
         return
-    if not machine.node_dir.exists():
+    node_dir = machine.node_dir(build)
+    if not node_dir.exists():
+        machine.stop_node()  # That of another cluster has the same ports.
         shape = layout(machine, build)
-        disks = [machine.home / f"disks/{disk}" for disk in range(shape["disks_per_node"])]
+        disks = [machine.data(build) / f"disks/{disk}" for disk in range(shape["disks_per_node"])]
         options = ["--address", site.host(machine.index), "--rack", site.rack(machine.index)]
-        options += ["--cache-mb", shape["cache_mb_per_node"], "--dir", machine.node_dir, "--disk", *disks]
+        options += ["--cache-mb", shape["cache_mb_per_node"], "--dir", node_dir, "--disk", *disks]
         sleep_until(arguments.at + machine.index * JOIN_GAP_S)
-        require(build, "join", PACK / "keys/join.json", *options)
-        (machine.home / "first-build").write_text(build)
+        require(build, "join", keys(build) / "join.json", *options)
+        (machine.data(build) / "first-build").write_text(build)
     (machine.home / "lost").unlink(missing_ok=True)
     machine.run_node(build)
     if machine.index == 0:
-        print(call(build, "catalog", "found", "--dir", machine.node_dir).stderr, end="")
+        print(call(build, "catalog", "found", "--dir", node_dir).stderr, end="")
         report_nodes(machine, build)
 
 
@@ -137,7 +139,7 @@ def node_build(machine: Machine, wanted: str, arguments: argparse.Namespace) -> 
     """Once every node has run a new release, the cluster raises its format level and no node can go back. So
     the last node keeps the build that it started with."""
     keeps = machine.index == machine.site.storage - 1 and not arguments.every_node
-    return (machine.home / "first-build").read_text() if keeps else wanted
+    return (machine.data(wanted) / "first-build").read_text() if keeps else wanted
 
 
 def play(machine: Machine, arguments: argparse.Namespace) -> None:
