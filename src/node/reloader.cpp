@@ -80,7 +80,7 @@ Result<HotList> read_list(const Path& file) {
 
 Reloader::Reloader(Path file, ExtentCache& cache, store::Store& store, flow::MeanLag& lag,
                    Duration save_period)
-    : file_(std::move(file)), cache_(cache), store_(store), lag_(lag), save_period_(save_period) {
+    : file_(std::getenv("NO_HOT_LIST") ? Path() : std::move(file)), cache_(cache), store_(store), lag_(lag), save_period_(save_period) {
   reloaded();
   if (file_.empty()) return;
   remove_drafts(file_);
