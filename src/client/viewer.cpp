@@ -4,6 +4,8 @@
 #include "client/viewer_request.h"
 #include "flow/gather.h"
 
+#include "flow/trial.h"
+
 namespace microtome::client {
 
 void Viewer::stop() {
@@ -118,7 +120,7 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   job->in_turn = job->turn && !out_of_turn;
   job->watched = request->options.supersede;
   job->view = request->options.view;
-  job->audience = request->options.audience;
+  job->audience = TRIAL(UNDECLARED, 0) > 0 ? 1 : request->options.audience;
   job->replaced = [request] { return request->replaced || request->options.replaced.stop_requested(); };
   job->traced = request->options.trace;
   request->job = host_.run(std::move(job));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "flow/trial.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -20,7 +22,7 @@ Place lender_of(std::uint32_t lot, const Holders& holders, bool striped) {
 
 // Each round divides a holder's odds by the time that it would take. Stripes are nearly even already.
 Lending::Lending(Peers& peers, std::span<const Token> tokens, bool striped) : striped_(striped) {
-  if (striped) return;
+  if (striped || TRIAL(PLAIN, 0) > 0) return;
   boost::unordered_flat_map<std::uint16_t, std::pair<Holders, float>> units;
   for (const Token& token : tokens) {
     if (token.first_part == 0)

@@ -9,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "flow/trial.h"
 #include "wire/knock.h"
 
 namespace microtome::flow {
@@ -121,10 +122,10 @@ void Peers::on_stolen(Peer& peer, std::uint8_t percent) {
 }
 
 float Peers::capacity(const Peer& peer) const {
-  if (peer.stolen_percent.value_or(0) == 0) return 1;
+  if (peer.stolen_percent.value_or(0) == 0 || TRIAL(PLAIN, 0) > 0) return 1;
   const float pace = static_cast<float>((100 - *peer.stolen_percent) * told_stolen_) /
                      static_cast<float>((100 * told_stolen_) - total_stolen_percent_);
-  const float part = std::min((pace - kUselessPace) / (kFullPace - kUselessPace), 1.0F);
+  const float part = std::min<float>((pace - TRIAL(USELESS, kUselessPace)) / (kFullPace - TRIAL(USELESS, kUselessPace)), 1.0F);
   return part < kLeastCapacity ? 0 : part;
 }
 

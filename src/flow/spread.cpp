@@ -4,6 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "flow/trial.h"
+
 namespace microtome::flow {
 namespace {
 
@@ -73,7 +75,7 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   // A deal helps only a holder that has far more of the crowd's work than the deal would give it.
   const std::size_t teams = teams_for(job);
   if (2 * extents * teams < 3 * divide_up(job.stats.extents * teams, members_.size())) return 0;
-  const double paybacks = is_steerable(job) ? std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams))
+  const double paybacks = is_steerable(job) ? (TRIAL(PAY, 0) > 0 ? std::max(TRIAL(PAY, 0), kHysteresis * teams) : std::max(kAtOnce, kAtOnceInTeam * static_cast<double>(teams)))
                                             : kHysteresis * static_cast<double>(teams);
   const bool strained = holder.weight < 1 || std::max(waited, peers_.usual_wait()) > kSlowAsk;
   const double bearable = strained ? 0 : kBearableBytesPerS / static_cast<double>(extents * job.answer_cost);
@@ -82,7 +84,7 @@ std::uint32_t Spread::decline_from(const Job& job, const Peer& holder, std::size
   // Once all of a class share the holders, each of those sees only half of it. The rest is for chance.
   const bool halved = is_shared(job, now) && shared_.contains(job.order.nonce) &&
                       shared_.at(job.order.nonce).credit > kMaxCredit - 1;
-  const double seen = halved ? 0.7 : 1;
+  const double seen = halved ? TRIAL(SEEN, 0.7) : 1;
   const double least = kLeastCrowd * static_cast<double>(job.audience > 1 ? teams : 1);
   return static_cast<std::uint32_t>(
       std::max({std::min(bearable, cheap), least, seen * paybacks * break_even(job)}));
@@ -120,7 +122,7 @@ void Spread::on_cached_ask(const Job& job, std::size_t extents, std::uint32_t po
   const auto found = hot_.find(job.order.nonce);
   if (found == hot_.end()) return;
   const auto teams = static_cast<double>(teams_for(job));
-  const double paybacks = is_steerable(job) ? kAtOnceInTeam / kHysteresis : 1;
+  const double paybacks = is_steerable(job) ? (TRIAL(PAY, 0) > 0 ? std::max(1.0, TRIAL(PAY, 0) / teams / kHysteresis) : kAtOnceInTeam / kHysteresis) : 1;
   const bool crowded = popularity >= std::max(paybacks * break_even(job), kLeastCrowd / kHysteresis / teams);
   const double part = static_cast<double>(extents) / job.stats.extents;
   found->second = {std::min(kMaxCredit, found->second.credit + (crowded ? part : -part)), now};
