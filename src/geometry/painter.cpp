@@ -4,10 +4,22 @@
 #include <memory>
 #include <optional>
 
+#include <numeric>
 #include "geometry/sample.h"
+#include "geometry/trial.h"
 
 namespace microtome::geometry {
+void overlay(const Spans& spans, const std::uint16_t* values, std::uint16_t* words, std::ptrdiff_t pitch, int how);
 namespace {
+
+template <class T, class Rank>
+void sort_by(std::span<T> items, std::vector<T>& spare, const Rank& rank) {
+  std::array<std::uint32_t, (1 << 7) + 1> starts{};
+  for (const T& item : items) ++starts[rank(item) + 1];
+  std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  spare.assign(items.begin(), items.end());
+  for (const T& item : spare) items[starts[rank(item)]++] = item;
+}
 
 class TilePainter final : public Painter {
  public:
@@ -25,6 +37,15 @@ class TilePainter final : public Painter {
     // A patch's tiles take their turns by depth, so that each is about the size of the next.
     for (auto first = sources_.begin(); const std::size_t count : counts) {
       const auto last = first + static_cast<std::ptrdiff_t>(count);
+      if (variant & 0x200) {  // A few rows of tiles at a time.
+        for (; first != last; first += std::min<std::ptrdiff_t>(32, last - first))
+          sort_by(std::span(first, first + std::min<std::ptrdiff_t>(32, last - first)), spare_, [](const Turn& turn) { return (turn.reach.low - INT16_MIN) >> 9; });
+        continue;
+      }
+      if (variant & 2) {
+        sort_by(std::span(std::exchange(first, last), last), spare_, [](const Turn& turn) { return (turn.reach.low - INT16_MIN) >> 9; });
+        continue;
+      }
       std::ranges::sort(std::exchange(first, last), last, {},
                         [](const Turn& turn) { return turn.reach.low; });
     }
@@ -33,10 +54,11 @@ class TilePainter final : public Painter {
   }
 
   void paint(const Patch& patch, std::size_t count) override {
+    if (variant & 1) return keep(patch, count);
     // An odd number of lines spreads a tile's rows over the sets of the CPU's cache.
     const std::size_t pitch = ((patch.columns.size() + 31) / 32 | 1) * 32;
     const std::size_t words = pitch * (patch.rows.size() + 1);
-    words_.reserve(plane_->type, words);
+    words_.reserve(plane_->type, words + 64);
     picture_ = {{words_[0], words_[1], words_[2], words_[3]},
                 static_cast<std::ptrdiff_t>(pitch),
                 patch.columns.begin,
@@ -44,14 +66,69 @@ class TilePainter final : public Painter {
     for (const std::size_t end = next_ + count; next_ < end; ++next_) {
       const Footprint& footprint = footprints_[next_ % 2];
       // A busy CPU drops some prefetches, so they are repeated.
-      Prefetches{sources_[next_].voxels, footprint.lines()}.issue_all();
+      if (!(variant & 4)) Prefetches{sources_[next_].voxels, footprint.lines()}.issue_all();
       Prefetches ahead = look_at(next_ + 1);
       paint_tile(sources_[next_], footprint, words, ahead);
       ahead.issue_all();
     }
   }
 
-  Picture picture(const Patch& /*patch*/, std::span<const Patch::Block> /*blocks*/) override {
+  void keep(const Patch& patch, std::size_t count) {
+    const std::size_t pitch = ((patch.columns.size() + 64 + 31) / 32 | 1) * 32;
+    words_.reserve(plane_->type, pitch * (patch.rows.size() + 1));
+    picture_ = {{words_[0], words_[1], words_[2], words_[3]}, static_cast<std::ptrdiff_t>(pitch), patch.columns.begin - 32, patch.rows.begin - 1};
+    values_.reserve(plane_->type, patch.spans.pixels);
+    if (shapes_.size() < count) shapes_.resize(count);
+    tiles_.clear();
+    std::uint32_t done = 0;
+    for (const std::size_t end = next_ + count; next_ < end; ++next_) {
+      const Footprint& footprint = footprints_[next_ % 2];
+      const Source& source = sources_[next_];
+      if (!(variant & 4)) Prefetches{source.voxels, footprint.lines()}.issue_all();
+      Prefetches ahead = look_at(next_ + 1);
+      const Region region = plane_->owned_region(source.cell);
+      const Range rows = plane_->rows_in(region, 0);
+      Spans& spans = shapes_[tiles_.size()];
+      spans.find(*plane_, region, 0, {std::max(rows.begin, patch.rows.begin), std::min(rows.end, patch.rows.end)});
+      if (spans.pixels > 0) {
+        sampler_.open(*plane_, source.cell, source.voxels, &footprint, ahead);
+        const Channels& values = sampler_.sample(0, spans, Order::raster, ahead);
+        for (std::size_t channel = 0; channel < channel_count(plane_->type); ++channel)
+          std::copy_n(values[channel], spans.pixels, values_[channel] + done);
+        spans.move(-picture_.left, 0);
+        std::uint32_t rank = 0;
+        for (std::size_t axis = 0; axis < 3; ++axis) {
+          const std::uint32_t local = source.cell[axis] - patch.cells.start[axis];
+          rank += plane_->u[axis] > 0 ? local : patch.cells.size[axis] - local;
+        }
+        tiles_.push_back({&spans, {spans.top, spans.top + spans.rows}, done, rank});
+        done += spans.pixels;
+      }
+      ahead.issue_all();
+    }
+    sort_by(std::span(tiles_), spare_tiles_, [](const Tile& tile) { return tile.rank; });
+  }
+  struct Tile { const Spans* spans; Range rows; std::uint32_t next; std::uint32_t rank; };
+  std::vector<Tile> tiles_, spare_tiles_;
+  std::vector<Spans> shapes_;
+  Channels values_;
+
+  Picture picture(const Patch& patch, std::span<const Patch::Block> blocks) override {
+    if (variant & 1) {
+      const Range band{patch.spans.top + blocks.front().rows.begin, patch.spans.top + blocks.back().rows.end};
+      const std::size_t channels = channel_count(plane_->type);
+      for (std::size_t channel = 0; channel < channels; ++channel)
+        std::memmove(words_[channel], picture_.at(channel, picture_.left, band.begin - 1), 2 * picture_.pitch);
+      picture_.top = band.begin - 1;
+      for (Tile& tile : tiles_) {
+        const Range rows{std::max(tile.rows.begin, band.begin), std::min(tile.rows.end, band.end)};
+        if (rows.empty()) continue;
+        const std::uint32_t first = tile.next;
+        for (std::size_t channel = 0; channel < channels; ++channel)
+          tile.next = tile.spans->spill({rows.begin - tile.rows.begin, rows.end - tile.rows.begin}, values_[channel] + first,
+                                        picture_.at(channel, picture_.left, rows.begin), picture_.pitch) - values_[channel];
+      }
+    }
     return picture_;
   }
 
@@ -75,8 +152,21 @@ class TilePainter final : public Painter {
     spans_.find(*plane_, region, 0,
                 {std::max(rows.begin, picture_.top + 1), std::min(rows.end, picture_.top + height)});
     if (spans_.pixels == 0) return;
+    const auto fetch = [&] {
+      for (std::int32_t r = 0; r < spans_.rows; ++r) {
+        const std::uint16_t* const row = picture_.at(0, spans_.begin[r], spans_.top + r);
+        __builtin_prefetch(row, 1, 3);
+        __builtin_prefetch(row + 31, 1, 3);
+      }
+    };
+    if (variant & 0x10) fetch();
     sampler_.open(*plane_, source.cell, source.voxels, &footprint, ahead);
+    if (variant & 0x80) fetch();
     const Channels& values = sampler_.sample(0, spans_, Order::raster, ahead);
+    if (variant & 0x60) {
+      spans_.move(-picture_.left, -picture_.top);
+      return overlay(spans_, values[0], words_[0], picture_.pitch, variant & 0x60);
+    }
     spans_.move(-picture_.left, -picture_.top);
     for (std::size_t channel = 0; channel < channel_count(plane_->type); ++channel) {
       const Image image{std::as_writable_bytes(std::span(words_[channel], words)), sizeof(std::uint16_t),
@@ -87,7 +177,7 @@ class TilePainter final : public Painter {
 
   const Plane* plane_ = nullptr;
   std::optional<BrickDepths> depths_;
-  std::vector<Turn> sources_;
+  std::vector<Turn> sources_, spare_;
   std::size_t next_ = 0;
   std::array<Footprint, 2> footprints_;
   Spans spans_;

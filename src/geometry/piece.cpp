@@ -5,6 +5,7 @@
 
 #include "geometry/footprint.h"
 #include "geometry/painter.h"
+#include "geometry/trial.h"
 
 namespace microtome::geometry {
 namespace {
@@ -85,10 +86,10 @@ class PieceCutter {
  public:
   Result<std::uint32_t> cut(const Plane& plane, const Box& cube, const Cells& cells,
                             std::span<const ExtentView> extents, Bytes& out) {
-    const auto side = static_cast<std::uint32_t>(kMaxPatchSide / cell_shadow(plane));
+    const auto side = static_cast<std::uint32_t>(std::max(1.0, (variant & 0x100 ? 330 : kMaxPatchSide) / cell_shadow(plane)));
     const std::vector<Box> boxes = cells.boxes({side, side, side});
     const std::uint32_t pixels = patches_.find(plane, cube, boxes);
-    Painter* painter = ring_painter();
+    Painter* painter = variant & 8 ? nullptr : ring_painter();
     if (painter == nullptr || !painter->accept(plane)) (painter = &tile_painter())->accept(plane);
     MT_TRY(list_sources(plane, cube, extents, painter->across()));
     Cells::put_boxes(boxes, out);
@@ -248,7 +249,12 @@ Result<std::uint32_t> cut_piece(const Plane& plane, const Box& cube, const Cells
                                 std::span<const ExtentView> extents, Bytes& out) {
   MT_CHECK(has_pieces(plane) && (cells - Cells::all(cube)).empty());
   thread_local const auto cutter = std::make_unique<PieceCutter>();
-  return cutter->cut(without_needless_blending(plane), cube, cells, extents, out);
+  const Trial trial;
+  const auto before = out.size();
+  auto made = cutter->cut(without_needless_blending(plane), cube, cells, extents, out);
+  trial.end(made.value_or(0), out.size() - before);
+  variant = 0;
+  return made;
 }
 
 }  // namespace microtome::geometry

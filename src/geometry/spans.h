@@ -31,6 +31,12 @@ struct Spans {
   // Moves the pixels right and down. Empty rows start at column 0.
   void move(std::int32_t right, std::int32_t down);
 
+  // Copies some rows' words to `out`, which is where column 0 of the first would be, and returns where the next
+  // row's begin. It may read kSpill words more, and write so many after each row, even an empty one.
+  static constexpr std::int32_t kSpill = 32;
+  const std::uint16_t* spill(Range some, const std::uint16_t* words, std::uint16_t* out,
+                             std::ptrdiff_t pitch) const;
+
   // Each pixel as i + (j << 16). The last is repeated to fill two vectors.
   const std::uint32_t* list(Order order, Scratch<std::uint32_t>& out) const;
 
