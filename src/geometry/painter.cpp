@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "geometry/sample.h"
+#include "geometry/trial.h"
 
 namespace microtome::geometry {
 namespace {
@@ -25,6 +26,7 @@ class TilePainter final : public Painter {
     // A patch's tiles take their turns by depth, so that each is about the size of the next.
     for (auto first = sources_.begin(); const std::size_t count : counts) {
       const auto last = first + static_cast<std::ptrdiff_t>(count);
+      if (variant & 2) break;
       std::ranges::sort(std::exchange(first, last), last, {},
                         [](const Turn& turn) { return turn.reach.low; });
     }
@@ -75,8 +77,18 @@ class TilePainter final : public Painter {
     spans_.find(*plane_, region, 0,
                 {std::max(rows.begin, picture_.top + 1), std::min(rows.end, picture_.top + height)});
     if (spans_.pixels == 0) return;
+    const auto fetch = [&] {
+      for (std::int32_t r = 0; r < spans_.rows; ++r) {
+        __builtin_prefetch(picture_.at(0, spans_.begin[r], spans_.top + r), 1, 3);
+        __builtin_prefetch(picture_.at(0, spans_.end[r], spans_.top + r) - 1, 1, 3);
+      }
+    };
+    if (variant & 1) fetch();
     sampler_.open(*plane_, source.cell, source.voxels, &footprint, ahead);
+    if (variant & 4) fetch();
     const Channels& values = sampler_.sample(0, spans_, Order::raster, ahead);
+    if (variant & 8) fetch();
+    if (variant & 16) ahead.issue_all();
     spans_.move(-picture_.left, -picture_.top);
     for (std::size_t channel = 0; channel < channel_count(plane_->type); ++channel) {
       const Image image{std::as_writable_bytes(std::span(words_[channel], words)), sizeof(std::uint16_t),

@@ -5,6 +5,7 @@
 
 #include "geometry/footprint.h"
 #include "geometry/painter.h"
+#include "geometry/trial.h"
 
 namespace microtome::geometry {
 namespace {
@@ -248,7 +249,11 @@ Result<std::uint32_t> cut_piece(const Plane& plane, const Box& cube, const Cells
                                 std::span<const ExtentView> extents, Bytes& out) {
   MT_CHECK(has_pieces(plane) && (cells - Cells::all(cube)).empty());
   thread_local const auto cutter = std::make_unique<PieceCutter>();
-  return cutter->cut(without_needless_blending(plane), cube, cells, extents, out);
+  const Trial trial;
+  const auto before = out.size();
+  auto made = cutter->cut(without_needless_blending(plane), cube, cells, extents, out);
+  trial.end(made.value_or(0), out.size() - before);
+  return made;
 }
 
 }  // namespace microtome::geometry

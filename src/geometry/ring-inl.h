@@ -13,6 +13,7 @@
 #include "geometry/blend-inl.h"
 #include "geometry/footprint.h"
 #include "geometry/ring_frame.h"
+#include "geometry/trial.h"
 
 #if HWY_TARGET == HWY_AVX3_DL
 HWY_BEFORE_NAMESPACE();
@@ -41,8 +42,11 @@ struct Fetches {
   template <std::ptrdiff_t kCount>
   HWY_INLINE void issue() {
     if (next >= end) return;
-    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 2);
-    for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 2);
+    const int how = variant & 7;
+    if (how == 0 || how == 3 || how == 4) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 2);
+    if (how == 1 || how == 2) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 3);
+    if (how == 0) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 2);
+    if (how == 2 || how == 3) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 3);
     next += kCount;
   }
 };

@@ -35,11 +35,15 @@ class Lookahead {
 
   // Lists what follows the column that ends there, and sees that its own lines have been asked for.
   HWY_NOINLINE void reach(std::size_t end) {
-    while (listed_ < std::min(end + kAhead, sources_.size())) list(listed_++);
+    while (listed_ < std::min(end + (kAhead >> (variant >> 4 & 3)), sources_.size())) list(listed_++);
     for (const auto* const due = ends_[(end - 1) % kKept]; fetches.next < due;) fetches.issue<4>();
   }
   [[nodiscard]] std::span<const std::uint16_t> bricks(std::size_t index) const {
     return footprints_[index % kKept].bricks();
+  }
+
+  [[nodiscard]] std::span<const std::uint16_t> lines(std::size_t index) const {
+    return footprints_[index % kKept].lines();
   }
 
   Fetches fetches;
@@ -236,6 +240,7 @@ class RingPainter final : public Painter {
       for (std::size_t axis = 0; axis < 3; ++axis)
         centre[axis] = (cell[axis] * kCell) + (kCell / 2) - corner_[axis];
       const auto height = static_cast<std::int32_t>(std::lrint(Gauge{frame_.rise}.at(centre) / kOne));
+      if (variant & 0x40) Prefetches{voxels, lookahead_.lines(first + index)}.issue_all();
       fold(frame_, Bricks(voxels, channel), lookahead_.bricks(first + index),
            frame_.turns[cell[c] - column.front().cell[c]], height, ring);
     }
