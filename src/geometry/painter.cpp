@@ -8,6 +8,7 @@
 #include "geometry/trial.h"
 
 namespace microtome::geometry {
+void overlay(const Spans& spans, const std::uint16_t* values, std::uint16_t* words, std::ptrdiff_t pitch, int how);
 namespace {
 
 class TilePainter final : public Painter {
@@ -20,7 +21,7 @@ class TilePainter final : public Painter {
   [[nodiscard]] std::size_t across() const override { return plane_->up == 0 ? 1 : 0; }
 
   void begin(std::span<const Source> sources, std::span<const std::size_t> counts) override {
-    for (const Source& source : sources) touch_ends(plane_->type, source.voxels);
+    if (!(variant & 0x100)) for (const Source& source : sources) touch_ends(plane_->type, source.voxels);
     sources_.clear();
     for (const Source& source : sources) sources_.push_back({source, depths_->reach(*plane_, source.cell)});
     // A patch's tiles take their turns by depth, so that each is about the size of the next.
@@ -38,7 +39,7 @@ class TilePainter final : public Painter {
     // An odd number of lines spreads a tile's rows over the sets of the CPU's cache.
     const std::size_t pitch = ((patch.columns.size() + 31) / 32 | 1) * 32;
     const std::size_t words = pitch * (patch.rows.size() + 1);
-    words_.reserve(plane_->type, words);
+    words_.reserve(plane_->type, words + 64);
     picture_ = {{words_[0], words_[1], words_[2], words_[3]},
                 static_cast<std::ptrdiff_t>(pitch),
                 patch.columns.begin,
@@ -89,6 +90,10 @@ class TilePainter final : public Painter {
     const Channels& values = sampler_.sample(0, spans_, Order::raster, ahead);
     if (variant & 8) fetch();
     if (variant & 16) ahead.issue_all();
+    if (variant & 0x60) {
+      spans_.move(-picture_.left, -picture_.top);
+      return overlay(spans_, values[0], words_[0], picture_.pitch, variant & 0x60);
+    }
     spans_.move(-picture_.left, -picture_.top);
     for (std::size_t channel = 0; channel < channel_count(plane_->type); ++channel) {
       const Image image{std::as_writable_bytes(std::span(words_[channel], words)), sizeof(std::uint16_t),

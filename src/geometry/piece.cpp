@@ -86,7 +86,8 @@ class PieceCutter {
  public:
   Result<std::uint32_t> cut(const Plane& plane, const Box& cube, const Cells& cells,
                             std::span<const ExtentView> extents, Bytes& out) {
-    const auto side = static_cast<std::uint32_t>(kMaxPatchSide / cell_shadow(plane));
+    const auto side = static_cast<std::uint32_t>(std::max(1.0, (variant & 0x1000 ? 330 : kMaxPatchSide) / cell_shadow(plane)));
+    if (variant & 0x400) for (const ExtentView& extent : extents) prefetch_ends(plane.type, extent.voxels);
     const std::vector<Box> boxes = cells.boxes({side, side, side});
     const std::uint32_t pixels = patches_.find(plane, cube, boxes);
     Painter* painter = ring_painter();
@@ -115,7 +116,7 @@ class PieceCutter {
       const Dims local = local_cell(cube, cell);
       if (!plane.grid.holds(extent.id) || !is_in(cube, cell) || places_[place_of(local)] != 0) continue;
       places_[place_of(local)] = given_.size();
-      given_.push_back(extent.voxels);
+      given_.push_back(variant & 0x800 ? extents[0].voxels : extent.voxels);
     }
     sources_.clear();
     counts_.clear();

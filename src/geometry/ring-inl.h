@@ -45,6 +45,8 @@ struct Fetches {
     const int how = variant & 7;
     if (how == 0 || how == 3 || how == 4) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 2);
     if (how == 1 || how == 2) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 3);
+    if (how == 6 || how == 7) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at], 0, 0);
+    if (how == 7) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 0);
     if (how == 0) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 2);
     if (how == 2 || how == 3) for (std::ptrdiff_t at = 0; at < kCount; ++at) __builtin_prefetch(next[at - kRepeatAfter], 0, 3);
     next += kCount;
@@ -53,7 +55,7 @@ struct Fetches {
 
 // Puts the listed bricks of one channel in the ring. `height` is that of the extent's centre.
 HWY_NOINLINE void fold(const RingFrame& frame, const Bricks bricks, std::span<const std::uint16_t> list,
-                       const RingFrame::Turn& turn, std::int32_t height, std::byte* ring) {
+                       const RingFrame::Turn& turn, std::int32_t height, std::byte* ring, Fetches& fetches) {
   alignas(64) static constexpr std::array<std::byte, kLineBytes> kNoHighBytes{};
   const std::array bytes{load(turn.bytes.data()), load(&turn.bytes[32])};
   const std::array ceilings{_mm512_sub_epi16(load(turn.ceilings.data()), words(height)),
@@ -72,6 +74,14 @@ HWY_NOINLINE void fold(const RingFrame& frame, const Bricks bricks, std::span<co
                                _mm512_add_epi16(_mm512_permutex2var_epi8(lows, bytes[half], highs), base));
     }
   };
+  if (variant & 0x2000) {
+    Fetches ahead = fetches;
+    for (; list.size() >= 4; list = list.subspan(4)) {
+      if (ahead.next < ahead.end) { __builtin_prefetch(ahead.next[0], 0, 3); __builtin_prefetch(ahead.next[-64], 0, 3); ++ahead.next; }
+      put(list[0]); put(list[1]); put(list[2]); put(list[3]);
+    }
+    fetches = ahead;
+  }
   HWY_UNROLL(2)
   for (const std::size_t brick : list) put(brick);
 }
@@ -160,6 +170,7 @@ class RingSampler {
     for (std::size_t at = 0, count = job.strokes.count; at < count; ++at) {
       const Located now = next;
       next = sampler.locate(at + 1);
+      if (variant & 0x4000) ahead.issue<3>(); else if (variant & 0x8000) ahead.issue<7>(); else
       ahead.issue<kBlend >= Blend::float32 ? 12 : 4 + (kSteep ? 1 : 0)>();
       sampler.blend(at, now);
     }

@@ -30,6 +30,8 @@ class Lookahead {
     listed_ = 0;
     fetches = {&queue_[Fetches::kRepeatAfter], &queue_[Fetches::kRepeatAfter]};
     ends_.fill(queue_.data());
+    if (variant & 0x100) return;
+    if (variant & 0x200) { for (const Source& source : sources) prefetch_ends(plane.type, source.voxels); return; }
     for (const Source& source : sources) touch_ends(plane.type, source.voxels);
   }
 
@@ -242,7 +244,7 @@ class RingPainter final : public Painter {
       const auto height = static_cast<std::int32_t>(std::lrint(Gauge{frame_.rise}.at(centre) / kOne));
       if (variant & 0x40) Prefetches{voxels, lookahead_.lines(first + index)}.issue_all();
       fold(frame_, Bricks(voxels, channel), lookahead_.bricks(first + index),
-           frame_.turns[cell[c] - column.front().cell[c]], height, ring);
+           frame_.turns[cell[c] - column.front().cell[c]], height, ring, lookahead_.fetches);
     }
   }
 

@@ -177,6 +177,47 @@ void paste_rows_in(const Image& image, const Spans& spans, const std::uint8_t* v
   }
 }
 
+void overlay_rows(const Spans& spans, const std::uint16_t* values, std::uint16_t* words, std::ptrdiff_t pitch, int how) {
+  const std::int32_t* const begins = spans.begin.data();
+  const std::int32_t* const ends = spans.end.data();
+  std::uint16_t* row = words + (spans.top * pitch);
+  constexpr std::ptrdiff_t kVectors = 32 / kWordLanes;
+  if (how == 0x20) {
+  for (std::size_t r = 0, rows = spans.rows; r < rows; ++r, row += pitch) {
+    std::uint16_t* const out = row + begins[r];
+    const std::ptrdiff_t count = ends[r] - begins[r];
+    std::array<U16, kVectors> after;
+    for (std::ptrdiff_t n = 0; n < kVectors; ++n) after[n] = hn::LoadU(kU16, out + count + (n * kWordLanes));
+    std::ptrdiff_t done = 0;
+    do {
+      for (std::ptrdiff_t n = 0; n < kVectors; ++n, done += kWordLanes) hn::StoreU(hn::LoadU(kU16, values + done), kU16, out + done);
+    } while (done < count);
+    for (std::ptrdiff_t n = 0; n < kVectors; ++n) hn::StoreU(after[n], kU16, out + count + (n * kWordLanes));
+    values += count;
+  }
+  } else if (how == 0x40) {
+  for (std::size_t r = 0, rows = spans.rows; r < rows; ++r, row += pitch) {
+    std::uint16_t* const out = row + begins[r];
+    const std::ptrdiff_t count = ends[r] - begins[r];
+    const U16 after = hn::LoadU(kU16, out + count);
+    const std::ptrdiff_t last = std::max<std::ptrdiff_t>(count - kWordLanes, 0);
+    const auto copy = [&](std::ptrdiff_t at) HWY_ATTR { hn::StoreU(hn::LoadU(kU16, values + at), kU16, out + at); };
+    copy(0);
+    copy(std::min<std::ptrdiff_t>(kWordLanes, last));
+    for (std::ptrdiff_t done = 2 * kWordLanes; HWY_UNLIKELY(done < last); done += kWordLanes) copy(done);
+    copy(last);
+    hn::StoreU(after, kU16, out + count);
+    values += count;
+  }
+  } else {  // A bound, with wrong pixels.
+  for (std::size_t r = 0, rows = spans.rows; r < rows; ++r, row += pitch) {
+    std::uint16_t* const out = row + begins[r];
+    for (std::ptrdiff_t n = 0; n < kVectors; ++n) hn::StoreU(hn::LoadU(kU16, values + n * kWordLanes), kU16, out + n * kWordLanes);
+    values += ends[r] - begins[r];
+  }
+  }
+}
+
 void paste_rows(const Image& image, const Spans& spans, Order order, const std::uint8_t* values) {
   (order == Order::snake ? paste_rows_in<Order::snake> : paste_rows_in<Order::raster>)(image, spans, values);
 }
@@ -193,6 +234,7 @@ HWY_EXPORT(widen_rows);
 HWY_EXPORT(move_rows);
 HWY_EXPORT(list_pixels);
 HWY_EXPORT(paste_rows);
+HWY_EXPORT(overlay_rows);
 
 // The first n at which start + n * step reaches `face`, for a positive step.
 std::int64_t first_reaching(std::int64_t face, std::int64_t start, std::int64_t step) {
@@ -304,6 +346,10 @@ void Image::prefetch(const Spans& spans) const {
     }
   };
   pixel_bytes <= 2 ? fetch(2) : fetch(3);
+}
+
+void overlay(const Spans& spans, const std::uint16_t* values, std::uint16_t* words, std::ptrdiff_t pitch, int how) {
+  HWY_DYNAMIC_DISPATCH(overlay_rows)(spans, values, words, pitch, how);
 }
 
 void Image::paste(const Spans& spans, Order order, const void* values) const {
