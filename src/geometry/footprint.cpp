@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "geometry/targets.h"
+#include "geometry/trial.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "geometry/footprint.cpp"
@@ -146,6 +147,58 @@ void list_lines(VoxelType type, const BrickSet& set, const std::byte* extent, Fo
   lists.lines = scatter({start, out}, lists.scattered.data());
 }
 
+HWY_INLINE std::uint64_t within64(const std::int16_t* depths, BrickDepths::Reach reach) {
+  std::uint64_t bits = 0;
+  for (std::size_t at = 0; at < 64; at += kWordLanes) {
+    const auto depth = hn::Load(kI16, depths + at);
+    std::array<std::uint8_t, 8> bytes{};
+    hn::StoreMaskBits(kI16, hn::And(depth > hn::Set(kI16, reach.low), depth < hn::Set(kI16, reach.high)), bytes.data());
+    bits |= std::bit_cast<std::uint64_t>(bytes) << at;
+  }
+  return bits;
+}
+
+void list_by_width(VoxelType type, const std::int16_t* depths, BrickDepths::Reach reach,
+                 const std::byte* extent, Footprint::Lists& lists) {
+  BrickSet set;
+  HWY_UNROLL(8)
+  for (std::size_t word = 0; word < set.size(); ++word) set[word] = within64(depths + (64 * word), reach);
+  std::uint16_t* const start = lists.rising.data();
+  std::uint16_t* out = start;
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    const BrickSet& wide = Bricks(extent, channel).wide();
+    lists.starts[2 * channel] = out - start;
+    HWY_UNROLL(8)
+    for (std::size_t word = 0; word < set.size(); ++word)
+      out = append_bits(set[word] & ~wide[word], (channel * kChannelLines) + (64 * word), out);
+    lists.starts[2 * channel + 1] = out - start;
+    HWY_UNROLL(8)
+    for (std::size_t word = 0; word < set.size(); ++word)
+      out = append_bits(set[word] & wide[word], (channel * kChannelLines) + (64 * word), out);
+  }
+  lists.starts[2 * channel_count(type)] = out - start;
+  std::size_t high_line = channel_count(type) * kChannelLines;
+  for (std::size_t channel = 0; channel < channel_count(type); ++channel) {
+    HWY_UNROLL(8)
+    for (std::size_t word = 0; word < set.size(); ++word) {
+      const std::uint64_t wide = Bricks(extent, channel).wide()[word];
+      out = append_high_lines(set[word], wide, high_line, out);
+      high_line += std::popcount(wide);
+    }
+    out = append_note_lines(set, (channel * kChannelLines) + kBricks, out);
+  }
+  hn::StoreU(hn::Set(kU16, kBricks), kU16, out);
+  lists.lines = out - start;
+}
+
+void list_within_quickly(VoxelType type, const std::int16_t* depths, BrickDepths::Reach reach,
+                 const std::byte* extent, Footprint::Lists& lists) {
+  BrickSet set;
+  HWY_UNROLL(8)
+  for (std::size_t word = 0; word < set.size(); ++word) set[word] = within64(depths + (64 * word), reach);
+  list_lines(type, set, extent, lists);
+}
+
 void list_within(VoxelType type, const std::int16_t* depths, BrickDepths::Reach reach,
                  const std::byte* extent, Footprint::Lists& lists) {
   list_lines(type, within(depths, reach), extent, lists);
@@ -161,6 +214,8 @@ namespace {
 HWY_EXPORT(gauge_bricks);
 HWY_EXPORT(list_lines);
 HWY_EXPORT(list_within);
+HWY_EXPORT(list_within_quickly);
+HWY_EXPORT(list_by_width);
 
 constexpr double kDepthsAVoxel = 512;
 constexpr double kRounding = 14;  // Each of three slopes is out by at most a half, and is multiplied by 7.
@@ -207,7 +262,9 @@ BrickDepths::Offset BrickDepths::offset(Reach reach) const {
 
 void Footprint::find(VoxelType type, const BrickDepths& depths, BrickDepths::Reach reach,
                      const std::byte* extent) {
+  if (variant & 0x10000) return HWY_DYNAMIC_DISPATCH(list_by_width)(type, depths.data(), reach, extent, lists_);
   offset_ = depths.offset(reach);
+  if (variant & 0x80) return HWY_DYNAMIC_DISPATCH(list_within_quickly)(type, depths.data(), reach, extent, lists_);
   HWY_DYNAMIC_DISPATCH(list_within)(type, depths.data(), reach, extent, lists_);
 }
 

@@ -73,11 +73,11 @@ class Footprint {
   struct Lists {
     std::array<std::uint16_t, kMaxPackedLines + 64> rising;
     std::array<std::uint16_t, kMaxPackedLines + 64> scattered;
+    std::array<std::uint16_t, 9> starts;
     std::size_t bricks = 0;
     std::size_t lines = 0;
   };
 
- private:
   Lists lists_;
   BrickDepths::Offset offset_{};
 };

@@ -91,7 +91,7 @@ class PieceCutter {
     const std::vector<Box> boxes = cells.boxes({side, side, side});
     const std::uint32_t pixels = patches_.find(plane, cube, boxes);
     Painter* painter = ring_painter();
-    if (painter == nullptr || !painter->accept(plane)) (painter = &tile_painter())->accept(plane);
+    if (painter == nullptr || !painter->accept(plane)) variant &= ~0x10000, (painter = &tile_painter())->accept(plane);
     MT_TRY(list_sources(plane, cube, extents, painter->across()));
     Cells::put_boxes(boxes, out);
     painter->begin(sources_, counts_);
@@ -139,7 +139,7 @@ class PieceCutter {
   }
 
   static void encode(VoxelType type, const Patch& patch, Painter& painter, Bytes& out) {
-    constexpr std::int32_t kBandRows = 32;
+    const std::int32_t kBandRows = variant & 0x40000 ? 64 : variant & 0x80000 ? 20 : 32;
     for (std::span left(patch.blocks); !left.empty();) {
       std::size_t count = 1;
       while (count < left.size() && left[count].rows.begin - left[0].rows.begin < kBandRows) ++count;
@@ -251,9 +251,12 @@ Result<std::uint32_t> cut_piece(const Plane& plane, const Box& cube, const Cells
   MT_CHECK(has_pieces(plane) && (cells - Cells::all(cube)).empty());
   thread_local const auto cutter = std::make_unique<PieceCutter>();
   const Trial trial;
+  const int chosen = variant;
   const auto before = out.size();
   auto made = cutter->cut(without_needless_blending(plane), cube, cells, extents, out);
+  variant = chosen;
   trial.end(made.value_or(0), out.size() - before);
+  variant = 0;
   return made;
 }
 

@@ -86,6 +86,42 @@ HWY_NOINLINE void fold(const RingFrame& frame, const Bricks bricks, std::span<co
   for (const std::size_t brick : list) put(brick);
 }
 
+HWY_NOINLINE void fold_by_width(const RingFrame& frame, const std::byte* extent, std::size_t channel, const Footprint::Lists& lists,
+                       const RingFrame::Turn& turn, std::int32_t height, std::byte* ring) {
+  const Bricks bricks(extent, channel);
+  const std::array bytes{load(turn.bytes.data()), load(&turn.bytes[32])};
+  const std::array ceilings{_mm512_sub_epi16(load(turn.ceilings.data()), words(height + 1)),
+                            _mm512_sub_epi16(load(&turn.ceilings[32]), words(height + 1))};
+  const Vector window = words(frame.steep ? 7 * 512 : 4 * 512);
+  const auto put = [&](std::size_t brick, const auto& make) HWY_ATTR __attribute__((always_inline)) {
+    std::byte* const home = ring + frame.homes[brick];
+    const Vector own = ints(frame.heights[brick]);
+    const std::array halves{make(bytes[0]), make(bytes[1])};
+    for (std::size_t half = 0; half < 2; ++half) {
+      _mm512_mask_storeu_epi16(home + (half * 2 * kRingRowBytes),
+                               _mm512_cmplt_epu16_mask(_mm512_sub_epi16(ceilings[half], own), window), halves[half]);
+    }
+  };
+  const std::size_t first = channel * kChannelLines;
+  const std::uint16_t* at = &lists.rising[lists.starts[2 * channel]];
+  const std::uint16_t* const middle = &lists.rising[lists.starts[2 * channel + 1]];
+  const std::uint16_t* const end = &lists.rising[lists.starts[2 * channel + 2]];
+  HWY_UNROLL(1)
+  for (; at != middle; ++at) {
+    const std::size_t brick = *at - first;
+    const Vector lows = load(bricks.bytes(brick));
+    const Vector base = words(bricks.notes()[brick]);
+    put(brick, [&](Vector order) HWY_ATTR { return _mm512_add_epi16(_mm512_maskz_permutexvar_epi8(0x5555555555555555, order, lows), base); });
+  }
+  HWY_UNROLL(1)
+  for (; at != end; ++at) {
+    const std::size_t brick = *at - first;
+    const Vector lows = load(bricks.bytes(brick));
+    const Vector highs = load(bricks.high_bytes(bricks.notes()[brick]));
+    put(brick, [&](Vector order) HWY_ATTR { return _mm512_permutex2var_epi8(lows, order, highs); });
+  }
+}
+
 // Turns the bricks of some pairs of rows into those rows, in place: a transposition of 8 x 8 quadwords.
 HWY_NOINLINE void transpose_rows(std::byte* set, Range pairs, Fetches& fetches) {
   Fetches ahead = fetches;

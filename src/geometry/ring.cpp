@@ -27,7 +27,7 @@ class Lookahead {
     plane_ = &plane;
     depths_.emplace(plane);
     sources_ = sources;
-    listed_ = 0;
+    queued_ = listed_ = 0;
     fetches = {&queue_[Fetches::kRepeatAfter], &queue_[Fetches::kRepeatAfter]};
     ends_.fill(queue_.data());
     if (variant & 0x100) return;
@@ -37,6 +37,11 @@ class Lookahead {
 
   // Lists what follows the column that ends there, and sees that its own lines have been asked for.
   HWY_NOINLINE void reach(std::size_t end) {
+    if (variant & 0x10000) {
+      while (queued_ < listed_) enqueue(queued_++);
+      while (listed_ < std::min(end + kAhead, sources_.size())) list(listed_++);
+      if (queued_ < end) while (queued_ < listed_) enqueue(queued_++);
+    }
     while (listed_ < std::min(end + (kAhead >> (variant >> 4 & 3)), sources_.size())) list(listed_++);
     for (const auto* const due = ends_[(end - 1) % kKept]; fetches.next < due;) fetches.issue<4>();
   }
@@ -48,6 +53,7 @@ class Lookahead {
     return footprints_[index % kKept].lines();
   }
 
+  const Footprint::Lists& lists(std::size_t index) const { return footprints_[index % kKept].lists_; }
   Fetches fetches;
 
  private:
@@ -59,6 +65,7 @@ class Lookahead {
     const auto& [voxels, cell] = sources_[index];
     Footprint& footprint = footprints_[index % kKept];
     footprint.find(plane_->type, *depths_, depths_->reach(*plane_, cell), voxels);
+    if (variant & 0x10000) return;
     if (fetches.end - queue_.data() > kUsualLines) rewind();
     const std::byte** out = &queue_[fetches.end - queue_.data()];
     const Vector start = _mm512_set1_epi64(reinterpret_cast<std::intptr_t>(voxels));
@@ -68,6 +75,19 @@ class Lookahead {
       const Vector eight =
           _mm512_cvtepu16_epi64(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&lines[at])));
       store(_mm512_add_epi64(start, _mm512_slli_epi64(eight, std::countr_zero(kFetchUnit))), out);
+    }
+    ends_[index % kKept] = fetches.end = out;
+  }
+
+  void enqueue(std::size_t index) {
+    if (fetches.end - queue_.data() > kUsualLines) rewind();
+    const std::byte** out = &queue_[fetches.end - queue_.data()];
+    const Vector start = _mm512_set1_epi64(reinterpret_cast<std::intptr_t>(sources_[index].voxels));
+    const auto& lists = footprints_[index % kKept].lists_;
+    const Vector order = variant & 0x20000 ? _mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7) : _mm512_setr_epi64(0, 4, 2, 6, 1, 5, 3, 7);
+    for (std::size_t at = 0, count = lists.lines; at < count; at += 8, out += 8) {
+      const Vector eight = _mm512_maskz_permutexvar_epi16(0x11111111, order, _mm512_castsi128_si512(_mm_loadu_si128(reinterpret_cast<const __m128i*>(&lists.rising[at]))));
+      store(_mm512_add_epi64(start, _mm512_slli_epi64(eight, 6)), out);
     }
     ends_[index % kKept] = fetches.end = out;
   }
@@ -88,6 +108,7 @@ class Lookahead {
   std::optional<BrickDepths> depths_;
   std::span<const Source> sources_;
   std::size_t listed_ = 0;
+  std::size_t queued_ = 0;
   std::array<Footprint, kKept> footprints_;
   alignas(64) std::array<const std::byte*, kUsualLines + ((kKept + 1) * (kMaxPackedLines + 8))> queue_{};
   std::array<const std::byte* const*, kKept> ends_{};  // Of each source's lines.
@@ -242,6 +263,7 @@ class RingPainter final : public Painter {
       for (std::size_t axis = 0; axis < 3; ++axis)
         centre[axis] = (cell[axis] * kCell) + (kCell / 2) - corner_[axis];
       const auto height = static_cast<std::int32_t>(std::lrint(Gauge{frame_.rise}.at(centre) / kOne));
+      if (variant & 0x10000) { fold_by_width(frame_, voxels, channel, lookahead_.lists(first + index), frame_.turns[cell[c] - column.front().cell[c]], height, ring); continue; }
       if (variant & 0x40) Prefetches{voxels, lookahead_.lines(first + index)}.issue_all();
       fold(frame_, Bricks(voxels, channel), lookahead_.bricks(first + index),
            frame_.turns[cell[c] - column.front().cell[c]], height, ring, lookahead_.fetches);

@@ -22,6 +22,7 @@ constexpr float kFramesInView = 1.5;
 constexpr std::uint32_t kBulkAgeMs = 60'000;  // A bulk read counts as a viewer's use this long ago.
 constexpr std::size_t kStepSlots = 32768;
 constexpr int kMostWindows = 3;
+constexpr std::array<float, 2> kPinned{0, INFINITY};  // What no pin and a pin add to an extent's worth.
 constexpr float kGapCost = 8;  // Of a gap too small for an extent, over that of as many evicted bytes.
 
 static_assert(geometry::kChannelBytes >= CacheDirectory::kSlotBytes);
@@ -108,32 +109,38 @@ std::size_t CacheDirectory::free_from(std::size_t slot) const {
 
 // A new extent goes straight after an old one. Preferring a close fit keeps the arena nearly full.
 CacheDirectory::Choice CacheDirectory::choose(std::size_t first_slot, std::size_t bytes, Millis now) const {
-  struct Held {
-    std::size_t start;
-    std::size_t end;
-    float worth;
-  };
-  std::array<Held, kWindowSlots + kMostSlotsSpanned + 1> held;
-  const std::size_t last_slot = std::min(first_slot + held.size() - 1, slots_.size());
+  constexpr std::size_t kMostHeld = kWindowSlots + kMostSlotsSpanned;
+  // Places count from the window's start.
+  std::array<std::int32_t, kMostHeld + 1> starts;
+  std::array<std::int32_t, kMostHeld + 1> ends;
+  std::array<Millis, kMostHeld + 1> ages;
+  std::array<float, kMostHeld + 1> worths;
+  const std::size_t base = first_slot * kSlotBytes;
+  const std::size_t last_slot = std::min(first_slot + kMostHeld, slots_.size());
   std::size_t count = 0;
+  // These two loops have no branches, which ages and pins would defeat, and the second is in vectors.
   for (std::size_t at = first_slot; at < last_slot; ++at) {
-    const Slot& slot = slots_[at];
-    held[count] = {start_of(at), end_of(at), slot.pins > 0 ? INFINITY : worth(now - slot.used_at)};
-    count += slot.lines > 0 ? 1 : 0;
+    starts[count] = static_cast<std::int32_t>(start_of(at) - base);
+    ends[count] = static_cast<std::int32_t>(end_of(at) - base);
+    ages[count] = now - slots_[at].used_at;
+    worths[count] = kPinned[slots_[at].pins > 0 ? 1 : 0];
+    count += slots_[at].lines > 0 ? 1 : 0;
   }
-  held[count] = {.start = last_slot * kSlotBytes};
+  for (std::size_t at = 0; at < count; ++at) worths[at] += worth(ages[at]);
+  starts[count] = ends[count] = static_cast<std::int32_t>((last_slot * kSlotBytes) - base);
+  worths[count] = 0;
   Choice best{.cost = INFINITY};
   const float gap_cost = kGapCost / static_cast<float>(bytes);
-  std::size_t offset = free_from(first_slot);
-  for (std::size_t first = 0; best.cost > 0 && offset + bytes <= held[count].start;
-       offset = held[first++].end) {
-    if (held[first].worth >= best.cost && held[first].start < offset + bytes) continue;
+  auto offset = static_cast<std::ptrdiff_t>(free_from(first_slot) - base);
+  const auto size = static_cast<std::ptrdiff_t>(bytes);
+  for (std::size_t first = 0; best.cost > 0 && offset + size <= starts[count]; offset = ends[first++]) {
+    if (worths[first] >= best.cost && starts[first] < offset + size) continue;
     float evicted = 0;
     std::size_t next = first;
-    for (; held[next].start < offset + bytes; ++next) evicted += held[next].worth;
-    const std::size_t gap = (held[next].start - offset - bytes) % geometry::kChannelBytes;
+    for (; starts[next] < offset + size; ++next) evicted += worths[next];
+    const std::size_t gap = static_cast<std::size_t>(starts[next] - offset - size) % geometry::kChannelBytes;
     const float cost = evicted * (1 + (gap_cost * static_cast<float>(gap)));
-    if (cost < best.cost) best = {offset, evicted, cost};
+    if (cost < best.cost) best = {base + offset, evicted, cost};
   }
   return best;
 }
