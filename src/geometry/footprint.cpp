@@ -187,6 +187,7 @@ void list_by_width(VoxelType type, const std::int16_t* depths, BrickDepths::Reac
     }
     out = append_note_lines(set, (channel * kChannelLines) + kBricks, out);
   }
+  if (variant & 0x100000) { lists.lines = scatter({start, out}, lists.scattered.data()); return; }
   hn::StoreU(hn::Set(kU16, kBricks), kU16, out);
   lists.lines = out - start;
 }

@@ -37,7 +37,7 @@ class Lookahead {
 
   // Lists what follows the column that ends there, and sees that its own lines have been asked for.
   HWY_NOINLINE void reach(std::size_t end) {
-    if (variant & 0x10000) {
+    if ((variant & 0x110000) == 0x10000) {
       while (queued_ < listed_) enqueue(queued_++);
       while (listed_ < std::min(end + kAhead, sources_.size())) list(listed_++);
       if (queued_ < end) while (queued_ < listed_) enqueue(queued_++);
@@ -65,7 +65,7 @@ class Lookahead {
     const auto& [voxels, cell] = sources_[index];
     Footprint& footprint = footprints_[index % kKept];
     footprint.find(plane_->type, *depths_, depths_->reach(*plane_, cell), voxels);
-    if (variant & 0x10000) return;
+    if ((variant & 0x110000) == 0x10000) return;
     if (fetches.end - queue_.data() > kUsualLines) rewind();
     const std::byte** out = &queue_[fetches.end - queue_.data()];
     const Vector start = _mm512_set1_epi64(reinterpret_cast<std::intptr_t>(voxels));
@@ -234,6 +234,8 @@ class RingPainter final : public Painter {
         blend >= Blend::wide || plane.on_rim(column.front().cell) || plane.on_rim(column.back().cell);
     const Range rows = list_strokes(start, job.faces, rim);
     if (rows.empty()) return;
+    if (variant & 0x800000)
+      for (std::size_t at = 0; at < strokes_.count; ++at) __builtin_prefetch(canvas_.channels[0] + strokes_.places[at] + 31, 1, 3);
     const std::size_t at_once = blend >= Blend::float32 ? 2 : 1;
     for (std::size_t channel = 0; channel < channel_count(plane.type); ++channel) {
       std::byte* const ring = &ring_[channel % at_once * kRingBytes];
@@ -381,6 +383,8 @@ class RingPainter final : public Painter {
     const Range wanted{std::max(picture.top, canvas_.top + least),
                        std::min(picture.top + rows, canvas_.top + lines_ + most)};
     if (wanted.empty()) return;
+    if (variant & 0x400000)
+      for (std::int32_t r = wanted.begin - most; r < wanted.end - least; ++r) __builtin_prefetch(canvas_.at(channel, i + kLanes, r), 0, 3);
     kByLoads[(most - least) / 8](canvas_.at(channel, i, wanted.begin - most), canvas_.pitch,
                                  _mm512_sub_epi16(words(most), load(shifts)), wanted.end - wanted.begin,
                                  picture.at(channel, i, wanted.begin), picture.pitch);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "geometry/trial.h"
 
 namespace microtome::geometry {
 namespace {
@@ -92,6 +93,31 @@ void RingFrame::widen(std::int32_t wanted) {
   columns = wanted + (wanted / 2);
   const std::int32_t count = columns + kLanes;
   shifts.reserve(count);
+  if (variant & 0x200000) {
+    const std::int64_t whole = floor_of(-u[b], v[b]);
+    const std::int64_t under = std::abs(v[b]);
+    const std::int64_t part = std::abs(-u[b] - (whole * v[b]));
+    for (std::int64_t i = 0, shift = 0, rest = 0; i < count; ++i) {
+      shifts[i] = static_cast<std::int16_t>(shift);
+      const bool carries = (rest += part) >= under;
+      rest -= carries ? under : 0;
+      shift += whole + (carries ? 1 : 0);
+    }
+    for (std::size_t axis = 0; axis < 3; ++axis) {
+      std::uint32_t* const plain = offsets[axis].reserve(count);
+      std::uint32_t* const raised = raised_offsets[axis].reserve(count);
+      const auto across = static_cast<std::uint32_t>(u[axis]);
+      const auto down = static_cast<std::uint32_t>(v[axis]);
+      const std::int16_t* const moved = shifts.data();
+      for (std::int32_t i = 0; i < count; ++i) {
+        plain[i] = (i * across) + (moved[i] * down);
+        raised[i] = plain[i] << kRaise;
+      }
+    }
+    const auto down = static_cast<std::int32_t>(u[b] == 0 ? 0 : v[b]);
+    b_offsets = {std::min(0, 1 - down), std::max(1, -down)};
+    return;
+  }
   for (std::int32_t i = 0; i < count; ++i) shifts[i] = static_cast<std::int16_t>(floor_of(-i * u[b], v[b]));
   for (std::size_t axis = 0; axis < 3; ++axis) {
     std::uint32_t* const plain = offsets[axis].reserve(count);

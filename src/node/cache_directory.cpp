@@ -118,8 +118,10 @@ CacheDirectory::Choice CacheDirectory::choose(std::size_t first_slot, std::size_
   const std::size_t base = first_slot * kSlotBytes;
   const std::size_t last_slot = std::min(first_slot + kMostHeld, slots_.size());
   std::size_t count = 0;
+  const std::size_t coming = next_window(first_slot) - first_slot;
   // These two loops have no branches, which ages and pins would defeat, and the second is in vectors.
   for (std::size_t at = first_slot; at < last_slot; ++at) {
+    __builtin_prefetch(&slots_[std::min(at + coming, slots_.size() - 1)]);
     starts[count] = static_cast<std::int32_t>(start_of(at) - base);
     ends[count] = static_cast<std::int32_t>(end_of(at) - base);
     ages[count] = now - slots_[at].used_at;
