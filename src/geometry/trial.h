@@ -15,7 +15,9 @@ struct Trial {
     static std::vector<int> all = [] { std::vector<int> v; const char* e = getenv("VARIANTS"); char* s = strdup(e ? e : "0");
       for (char* p = strtok(s, ","); p; p = strtok(nullptr, ",")) v.push_back(strtol(p, nullptr, 0)); return v; }();
     static std::mt19937 random(std::random_device{}());
-    variant = all[random() % all.size()];
+    static const long spell_ms = getenv("SPELL") ? atol(getenv("SPELL")) : 0;  // If set, all nodes keep a variant so long.
+    timespec t; clock_gettime(CLOCK_MONOTONIC, &t);
+    variant = all[(spell_ms ? (t.tv_sec * 1000 + t.tv_nsec / 1000000) / spell_ms : random()) % all.size()];
     start = now();
   }
   void end(unsigned pixels, std::size_t bytes) const {
