@@ -116,7 +116,7 @@ void Viewer::cut(const std::shared_ptr<Request>& request, const Version& version
   job->pacer = job->order.background ? background_pacer_ : (out_of_turn ? coarse_pacer_ : pacer_);
   if (request->takes_turns() && !job->order.background) job->turn = turn_;
   job->in_turn = job->turn && !out_of_turn;
-  job->watched = request->options.supersede;
+  job->watched = request->options.supersede && !getenv("PROGRAM");
   job->view = request->options.view;
   job->audience = request->options.audience;
   job->replaced = [request] { return request->replaced || request->options.replaced.stop_requested(); };

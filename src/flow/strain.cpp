@@ -7,13 +7,15 @@
 namespace microtome::flow {
 namespace {
 
+double P(const char* name, double usual) { return getenv(name) ? atof(getenv(name)) : usual; }
+const double kGentle = P("GENTLE", 1), kSat = P("SAT", 0.95), kEarly = P("EARLY", 0), kPre = P("PRE", 0.7);
 constexpr double kFold = 1000;
 constexpr double kSlack = 500;  // Up to this all are in turn, so a short spell of late slices does nothing.
-constexpr double kMostStrain = 2500;  // One viewer in seven is then in turn.
+const double kMostStrain = P("MOST", 2500);  // One viewer in seven is then in turn.
 constexpr double kCalm = 50;
 
 constexpr Duration kAveraging = 100ms;  // Of votes.
-constexpr Duration kDiskAveraging = 300ms;
+const Duration kDiskAveraging = int(P("DAVG", 300)) * 1ms;
 constexpr Duration kFresh = 500ms;
 constexpr Duration kMemory = 5s;  // A viewer's, through a rest.
 constexpr Duration kBetweenVotes = 60ms;
@@ -24,17 +26,17 @@ constexpr double kReturnMargin = 0.05;
 constexpr Duration kAim = 50ms;
 constexpr Duration kLeastWait = 3ms;
 constexpr Duration kNearlyLate = 150ms;
-constexpr double kRise = 150;
-constexpr double kMostRise = 450;
+const double kRise = P("RISE", 150);
+const double kMostRise = P("MRISE", 450);
 constexpr double kPacedRise = 60;  // Rests keep the queues short, and so hide how far the demand is too high.
-constexpr double kFall = 100;
-constexpr double kMostFall = 250;
-constexpr double kLeastFall = 10;
+const double kFall = P("FALL", 100);
+const double kMostFall = P("MFALL", 250);
+const double kLeastFall = P("LFALL", 10);
 // Most slices read nothing, so their waits give no warning that the disks are nearly full. A viewer who is
 // let back too early reads its whole slice for nothing. So the strain falls at full pace only beside idle
 // disks.
-constexpr double kIdleDisks = 0.3;
-constexpr double kFullDisks = 0.65;
+const double kIdleDisks = P("IDLE", 0.3);
+const double kFullDisks = P("FULL", 0.65);
 
 // The weight of news that stands for so long, in a mean over `span`.
 double weight_of(Duration passed, Duration span) { return 1 - std::exp(-to_ms(passed) / to_ms(span)); }
@@ -51,8 +53,10 @@ Strain rounded(double strain) {
 // Only a slice that is late, or nearly, argues for fewer viewers.
 double step_for(const Ordeal& slice, double disks_busy) {
   const double excess = std::log(to_ms(slice.queued + kLeastWait) / to_ms(kAim));
+  const double full = disks_busy < kIdleDisks ? 1 : std::clamp((disks_busy - kFullDisks) / (kSat - kFullDisks), kGentle, 1.0);
   if (excess > 0 && (slice.paced || slice.age > kNearlyLate))
-    return std::clamp(kRise * excess, slice.paced ? kPacedRise : 0, kMostRise);
+    return std::clamp(kRise * excess * full, slice.paced ? kPacedRise : 0, kMostRise * full);
+  if (kEarly > 0 && disks_busy > kPre) return kEarly * (disks_busy - kPre);
   const double room = std::clamp((kFullDisks - disks_busy) / (kFullDisks - kIdleDisks), 0.0, 1.0);
   return std::clamp(kFall * excess * room, -kMostFall, -kLeastFall);
 }
