@@ -65,6 +65,41 @@ TEST(Marks, MakeNoVersionAndNoRowInAListing) {
   });
 }
 
+TEST(Marks, APollAsksNoWitnessUntilSomethingChanges) {
+  play_marked([](Stage& stage) {
+    stage.ingest("b");
+    for (const char* name : {"a", "b"}) {
+      std::string cursor;
+      const auto poll = [&] {
+        const catalog::MarkPage page = catalog::read_marks(stage.directory(), name, cursor).value();
+        cursor = page.cursor;
+        return page;
+      };
+      const auto expect_rest = [&] {
+        stage.clock.sleep(10s);
+        poll();
+        stage.world.counts.clear();
+        const catalog::MarkPage page = poll();
+        EXPECT_TRUE(page.marks.empty() && !page.whole && page.you == "admin" && page.may_mark);
+        EXPECT_EQ(stage.world.counts["marker.ranks"], 0);
+      };
+      poll();
+      // The second change fills a sheet, so the third goes to another.
+      for (const std::size_t count : {1, 200, 1}) {
+        expect_rest();
+        ASSERT_TRUE(add(stage, name, "new", count));
+        EXPECT_EQ(poll().marks.size(), count);
+      }
+      expect_rest();
+      stage.ingest(name);
+      EXPECT_EQ(poll().version, 2);
+      expect_rest();
+      ASSERT_TRUE(stage.directory().remove(name));
+      EXPECT_EQ(code_of(catalog::read_marks(stage.directory(), name, cursor)), Code::not_found);
+    }
+  });
+}
+
 TEST(Marks, OfManyReadersAtOnceLoseNoRaceOnOneNode) {
   play_marked([](Stage& stage) {
     stage.world.counts.clear();

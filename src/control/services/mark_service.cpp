@@ -7,6 +7,7 @@
 
 #include "control/marks/changes.h"
 #include "control/marks/library.h"
+#include "control/marks/polls.h"
 #include "control/marks/turns.h"
 #include "control/names/lineage.h"
 #include "control/names/version_records.h"
@@ -59,26 +60,14 @@ class Service {
     const auto in = fields.get<catalog::ReadMarks>();
     const std::string name = MT_TRY(permitted_name(who, in.name));
     if (in.ids.size() > catalog::kMostMarkChanges) return catalog::too_many_marks();
-    const catalog::ScanRecord record = MT_TRY(read_scan(context_, name)).value.commit.record.value();
-    const Book book = MT_TRY(library_.read(context_, record.lineage())).book;
-    Book::Page page = in.ids.empty() ? book.since(position_in(record, in.since), kPageBytes) : Book::Page();
-    for (const std::string& id : in.ids) {
-      if (const Mark* mark = book.find(id)) page.marks.push_back(*mark);
-    }
+    catalog::MarkPage page = MT_TRY(
+        polls_.page(context_, name, in.ids.empty() ? in.since : "", [&] { return read_page(name, in); }));
     if (!page.marks.empty())
-      wire::audit_reading(who,
-                          fmt::format("read the marks of {} version {}", dump(name), record.info.version));
-    return catalog::MarkPage{.version = record.info.version,
-                             .lineage = record.lineage(),
-                             .marks = as_shown(std::move(page.marks), record.info),
-                             .cursor = fmt::format("{}{}-{}-{}", cursor_start(record), page.end.sheet,
-                                                   page.end.marks, page.end.check),
-                             .whole = page.whole,
-                             .more = page.more,
-                             .incomplete = book.incomplete(),
-                             .you = who.name,
-                             .may_mark = who.has_role(wire::Role::mark, name),
-                             .may_change_all = who.has_role(wire::Role::ingest, name)};
+      wire::audit_reading(who, fmt::format("read the marks of {} version {}", dump(name), page.version));
+    page.you = who.name;
+    page.may_mark = who.has_role(wire::Role::mark, name);
+    page.may_change_all = who.has_role(wire::Role::ingest, name);
+    return page;
   }
 
   Result<Json> change(const wire::Principal& who, const Json& fields) {
@@ -123,6 +112,25 @@ class Service {
   }
 
  private:
+  Result<MarkPolls::Reading> read_page(const std::string& name, const catalog::ReadMarks& in) {
+    const ScanRow scan = MT_TRY(read_scan(context_, name));
+    const catalog::ScanRecord& record = scan.value.commit.record.value();
+    const auto [book, sheet] = MT_TRY(library_.read(context_, record.lineage()));
+    Book::Page page = in.ids.empty() ? book.since(position_in(record, in.since), kPageBytes) : Book::Page();
+    for (const std::string& id : in.ids) {
+      if (const Mark* mark = book.find(id)) page.marks.push_back(*mark);
+    }
+    return MarkPolls::Reading{{.version = record.info.version,
+                               .lineage = record.lineage(),
+                               .marks = as_shown(std::move(page.marks), record.info),
+                               .cursor = fmt::format("{}{}-{}-{}", cursor_start(record), page.end.sheet,
+                                                     page.end.marks, page.end.check),
+                               .whole = page.whole,
+                               .more = page.more,
+                               .incomplete = book.incomplete()},
+                              {{scan.key, scan.modified}, {sheet.key, sheet.modified}}};
+  }
+
   struct Plan {
     std::vector<Mark> wanted{};
     std::vector<Mark> stored{};  // The answer, once nothing is wanted.
@@ -221,6 +229,7 @@ class Service {
 
   const Context& context_;
   Library library_;
+  MarkPolls polls_;
   MarkTurns turns_;
 };
 
