@@ -7,13 +7,16 @@ namespace microtome::store {
 namespace {
 
 constexpr double kBulkShare = 0.125;
+// Work that bulk got from an idle disk counts against its share, so a burst of seven times as much is not
+// interrupted.
+constexpr double kMostBulkDebt = 16;
 constexpr std::uint32_t kLeastBulkDepth = 3;  // Operations, while no slices are being read.
 constexpr double kSlowRatio = 2.5;  // A slow disk takes this many times as long as the node's others,
 constexpr double kSlowMs = 0.25;    // and this much more.
 constexpr double kLagRatio = 1.5;
 constexpr double kStaysSlowMs = 200;
 constexpr Duration kSampleEvery = 100ms;
-constexpr Duration kSlicesLinger = 200ms;  // After a slice's read, more are likely.
+constexpr Duration kSlicesLinger = 200ms;  // After a viewer's read, or one made ahead, more are likely.
 
 // How far a run may reach.
 struct Reach {
@@ -59,7 +62,7 @@ double Scheduler::Disk::depth() const {
   return std::min(64.0, (1.25 * latency_ms + to_ms(kTick)) / service_ms + (slow ? 0 : 0.75));
 }
 
-bool Scheduler::Disk::viewed(Time now) const { return now - last_slice <= kSlicesLinger; }
+bool Scheduler::Disk::viewed(Time now) const { return now - last_viewed <= kSlicesLinger; }
 
 // A disk that lags behind flash is sick. Among hard disks, it may only be the first to have made wide runs.
 bool Scheduler::Disk::seeks(Time now) const {
@@ -86,10 +89,10 @@ void Scheduler::Disk::start(Run& run, Time now) {
   run.work_ahead = running_work;
   if (running++ == 0) progress = now;
   running_work += work;
-  if (run.priority == Priority::slice) last_slice = now;
+  if (run.priority != Priority::bulk) last_viewed = now;
   if (run.priority == Priority::bulk) {
     ++running_bulk;
-    bulk_credit = std::max(bulk_credit, 0.0) - work;
+    bulk_credit = std::max(bulk_credit - work, -std::max(work, kMostBulkDebt));
   } else if (!lanes[2].empty()) {
     bulk_credit = std::min(bulk_credit + work * kBulkShare / (1 - kBulkShare), 1.0);
   }

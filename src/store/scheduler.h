@@ -78,7 +78,7 @@ class Scheduler {
     double behind_ms = 0;    // Time spent working since a job last kept up with that.
     double busy_s = 0;
     Time progress{};  // The last completion, or the start that ended an idle spell.
-    Time last_slice{};
+    Time last_viewed{};
     Time narrow_until{};   // A wide run has shown that its bytes, and not its seeks, take the time.
     bool lagging = false;  // Slower than the others, though perhaps not enough to be called slow.
     bool slow = false;

@@ -110,6 +110,28 @@ TEST(Scheduler, AFloodOfWritesCostsAReadOneWrite) {
   EXPECT_LE(wait_ms(reads, 0.98), 2.5);
 }
 
+// Such as the first 3-D maximum of a scan. A viewer scrubs, which is all read ahead, and then jumps.
+TEST(Scheduler, AFloodOfBulkReadsAddsAFifthAtMostToAJump) {
+  const auto jump_ms = [](int bulk_reads) {
+    Simulation disk(1, kSsd);
+    for (int i = 0; i < bulk_reads; ++i) disk.add({.bytes = 4 * kRead, .priority = Priority::bulk});
+    double total_ms = 0;
+    for (int jump = 0; jump < 20; ++jump) {
+      for (int step = 0; step < 5; ++step) {
+        disk.add({.bytes = kRead, .priority = Priority::prefetch});
+        disk.run(100ms);
+      }
+      for (int i = 0; i < 36; ++i) disk.add({.bytes = kRead, .priority = Priority::slice});
+      disk.run(100ms);
+      total_ms += disk.requests.back().wait_ms();
+      disk.run(jump * 1ms);
+    }
+    EXPECT_TRUE(bulk_reads == 0 || disk.scheduler.load(0).queued > 0);
+    return total_ms / 20;
+  };
+  EXPECT_LT(jump_ms(12'000), 1.2 * jump_ms(0));
+}
+
 TEST(Scheduler, AFullQueueRefuses) {
   Scheduler scheduler(1);
   std::vector<Job> jobs(Scheduler::kMaxQueued[1] + 1, {.priority = Priority::prefetch, .refusable = true});
