@@ -1,5 +1,8 @@
 #include "store/scheduler.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -42,6 +45,13 @@ constexpr Duration kNarrowFor = 1min;
 void blend(double& estimate, double sample, double weight) {
   sample = std::max(sample, 0.001);
   estimate += estimate == 0 ? sample : weight * (std::min(sample, 8 * estimate) - estimate);
+}
+
+// For trials by turns: bit 0 turns on the debt, and bit 1 counts reading ahead as viewing.
+char trial() {
+  static const auto* byte = static_cast<const volatile char*>(
+      ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, ::open("/dev/shm/scheduler-trial", O_RDONLY), 0));
+  return byte == MAP_FAILED ? '3' : *byte;
 }
 
 std::size_t lane_of(Priority priority) { return static_cast<std::size_t>(priority); }
@@ -89,10 +99,10 @@ void Scheduler::Disk::start(Run& run, Time now) {
   run.work_ahead = running_work;
   if (running++ == 0) progress = now;
   running_work += work;
-  if (run.priority != Priority::bulk) last_viewed = now;
+  if (run.priority == Priority::slice || ((trial() & 2) != 0 && run.priority != Priority::bulk)) last_viewed = now;
   if (run.priority == Priority::bulk) {
     ++running_bulk;
-    bulk_credit = std::max(bulk_credit - work, -std::max(work, kMostBulkDebt));
+    bulk_credit = (trial() & 1) != 0 ? std::max(bulk_credit - work, -std::max(work, kMostBulkDebt)) : std::max(bulk_credit, 0.0) - work;
   } else if (!lanes[2].empty()) {
     bulk_credit = std::min(bulk_credit + work * kBulkShare / (1 - kBulkShare), 1.0);
   }
