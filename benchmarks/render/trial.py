@@ -1,4 +1,4 @@
-"""trial.py PROGRAM STEP HEAD. 1: the first maximum beside viewers, with three schedulers by turns. 2: a CT. 3: 58 GB."""
+"""trial.py PROGRAM STEP HEAD. 1: the first maximum beside viewers, with two schedulers by turns. 2: a CT. 3: 58 GB."""
 
 import json, shutil, subprocess, sys, time
 from pathlib import Path
@@ -18,9 +18,9 @@ if step == "2":
         with microtome.connect(site.folder) as client:
             client.ingest("ct", c.enlarged(Path(sys.argv[3])), spacing=[mm / 640 for mm in c.HEAD_MM], unit="HU")
         site.pin()
-        for _ in range(3):
+        for turn in range(3):
             for zoom in "", "--pixel 0.5", "--pixel 0.3":
-                show(f"ct --laps 1 --frames 20 {zoom}")
+                show(f"ct --laps 1 --frames 20 {zoom}" + " --presets translucent" * (turn > 0))
             for how in "--pixel 0.5 --step 1", "--pixel 0.3 --step 1", "--pixel 0.6 --step 1 --size 256x256":
                 show(f"ct --laps 1 --frames 20 --presets translucent {how}")
     sys.exit()
@@ -28,16 +28,16 @@ with site.up("--nodes 24 --disks 8 --cache-mb 640 --computed-disks"):
     site.plant_huge()
     if step == "3":
         site.pin()
-        for _ in range(3):
-            show(f"huge --frames 20 --laps 1 {c.WIDE}")
+        for turn in range(3):
+            show(f"huge --frames 20 --laps 1 {c.WIDE}" + " --presets maximum" * (turn > 0))
         sys.exit()
     scenario, loaded = site.work / "viewers", site.work / "loaded"
     site.run(f"bench generate tenth --viewers 16 --seconds 15 --ingest-mb-per-s 0 --out {scenario}")
     site.run(f"bench load {scenario} --out {loaded}")
     site.pin()
     began = time.time()
-    for turn, (kind, variant) in enumerate([("alone", 3), ("maximum", 0), ("maximum", 3), ("maximum", 1)] * 3):
-        if time.time() - began > 300:
+    for turn, (kind, variant) in enumerate([("alone", 3), ("maximum", 0), ("maximum", 3)] * 3):
+        if time.time() - began > 205:
             break
         with flag.open("r+") as file:
             file.write(str(variant))
