@@ -58,12 +58,11 @@ HWY_INLINE I16 tone_at(const Blended& blended, std::size_t down) {
   return blend(near[0], near[1], weight_at(down));
 }
 
-// Opacity, red, green and blue.
-HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
-  tone = hn::Min(hn::Max(tone, all(0)), all(kLastKnotTone));
-  const I16 knot = hn::ShiftRight<5>(tone);
-  const I16 weight = hn::ShiftLeft<10>(tone) & all(kFull);
-  std::array<I16, 8> found;
+// Each channel's value at a knot, and its rise to the next.
+using Entries = std::array<I16, 8>;
+
+HWY_INLINE Entries entries_at(const Palette& palette, I16 knot) {
+  Entries found;
 #if HWY_TARGET <= HWY_AVX3
   HWY_UNROLL(8)
   for (std::size_t index = 0; index < found.size(); ++index) {
@@ -71,7 +70,16 @@ HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
     found[index] = I16{_mm512_permutex2var_epi16(load(knots).raw, knot.raw, load(knots + kWordLanes).raw)};
   }
 #else
-  // Each lane's entry is loaded whole, and each block's eight entries are transposed.
+  // Within one tissue the knots are close together, and a shuffle chooses among eight.
+  const std::size_t first = std::min<std::size_t>(hn::GetLane(hn::MinOfLanes(kU16, hn::BitCast(kU16, knot))), RenderRequest::kKnots - 8);
+  if (const I16 place = knot - all(first); hn::AllFalse(kI16, place > all(7))) {
+    const U8 bytes = hn::BitCast(kU8, (place * all(0x0202)) + all(0x0100));
+    HWY_UNROLL(8)
+    for (std::size_t index = 0; index < found.size(); ++index)
+      found[index] = hn::BitCast(kI16, hn::TableLookupBytes(hn::LoadDup128(kU8, as_u8(&palette.by_channel[index][first])), bytes));
+    return found;
+  }
+  // Otherwise each lane's entry is loaded whole, and each block's eight entries are transposed.
   alignas(64) std::array<std::uint16_t, kWordLanes> offsets;
   hn::Store(hn::BitCast(kU16, hn::ShiftLeft<4>(knot)), kU16, offsets.data());
   asm volatile("" : : "r"(offsets.data()) : "memory");  // Loading them is quicker than extracting them.
@@ -91,6 +99,15 @@ HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
     }
   }
 #endif
+  return found;
+}
+
+// Opacity, red, green and blue.
+HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
+  tone = hn::Min(hn::Max(tone, all(0)), all(kLastKnotTone));
+  const I16 knot = hn::ShiftRight<5>(tone);
+  const I16 weight = hn::ShiftLeft<10>(tone) & all(kFull);
+  const Entries found = entries_at(palette, knot);
   const auto channel = [&](std::size_t c)
                            HWY_ATTR { return found[2 * c] + times(found[(2 * c) + 1], weight); };
   return {channel(0), channel(1), channel(2), channel(3)};
