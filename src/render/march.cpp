@@ -58,40 +58,30 @@ HWY_INLINE I16 tone_at(const Blended& blended, std::size_t down) {
   return blend(near[0], near[1], weight_at(down));
 }
 
-// Each channel's value at a knot, and its rise to the next.
+// Each channel's value at the lanes' knots, and its rise to the next.
 using Entries = std::array<I16, 8>;
 
-HWY_INLINE Entries entries_at(const Palette& palette, I16 knot) {
+// `places` is 16 times the knots.
+HWY_INLINE Entries entries_at(const Palette& palette, const std::int16_t* places) {
   Entries found;
 #if HWY_TARGET <= HWY_AVX3
+  const I16 knot = hn::ShiftRight<4>(load(places));
   HWY_UNROLL(8)
   for (std::size_t index = 0; index < found.size(); ++index) {
     const std::int16_t* const knots = palette.by_channel[index].data();
     found[index] = I16{_mm512_permutex2var_epi16(load(knots).raw, knot.raw, load(knots + kWordLanes).raw)};
   }
 #else
-  // Within one tissue the knots are close together, and a shuffle chooses among eight.
-  const std::size_t first = std::min<std::size_t>(hn::GetLane(hn::MinOfLanes(kU16, hn::BitCast(kU16, knot))), RenderRequest::kKnots - 8);
-  if (const I16 place = knot - all(first); hn::AllFalse(kI16, place > all(7))) {
-    const U8 bytes = hn::BitCast(kU8, (place * all(0x0202)) + all(0x0100));
-    HWY_UNROLL(8)
-    for (std::size_t index = 0; index < found.size(); ++index)
-      found[index] = hn::BitCast(kI16, hn::TableLookupBytes(hn::LoadDup128(kU8, as_u8(&palette.by_channel[index][first])), bytes));
-    return found;
-  }
-  // Otherwise each lane's entry is loaded whole, and each block's eight entries are transposed.
-  alignas(64) std::array<std::uint16_t, kWordLanes> offsets;
-  hn::Store(hn::BitCast(kU16, hn::ShiftLeft<4>(knot)), kU16, offsets.data());
-  asm volatile("" : : "r"(offsets.data()) : "memory");  // Loading them is quicker than extracting them.
+  // Each lane's entry is loaded whole, and each block's eight entries are transposed.
   HWY_UNROLL(8)
   for (std::size_t lane = 0; lane < found.size(); ++lane) {
     found[lane] = hn::BitCast(kI16, load_pieces<16>([&](std::size_t block) {
-                                return as_u8(&palette.by_knot) + offsets[(8 * block) + lane];
+                                return as_u8(&palette.by_knot) + places[(8 * block) + lane];
                               }));
   }
   HWY_UNROLL(3)
   for (int turn = 0; turn < 3; ++turn) {
-    const std::array<I16, 8> before = found;
+    const Entries before = found;
     HWY_UNROLL(4)
     for (std::size_t index = 0; index < 4; ++index) {
       found[2 * index] = hn::InterleaveLower(kI16, before[index], before[index + 4]);
@@ -102,15 +92,13 @@ HWY_INLINE Entries entries_at(const Palette& palette, I16 knot) {
   return found;
 }
 
-// Opacity, red, green and blue.
-HWY_INLINE std::array<I16, 4> look_up(const Palette& palette, I16 tone) {
-  tone = hn::Min(hn::Max(tone, all(0)), all(kLastKnotTone));
-  const I16 knot = hn::ShiftRight<5>(tone);
-  const I16 weight = hn::ShiftLeft<10>(tone) & all(kFull);
-  const Entries found = entries_at(palette, knot);
-  const auto channel = [&](std::size_t c)
-                           HWY_ATTR { return found[2 * c] + times(found[(2 * c) + 1], weight); };
-  return {channel(0), channel(1), channel(2), channel(3)};
+[[maybe_unused]] HWY_INLINE Entries entries_near(const Palette& palette, std::size_t first, I16 knot) {
+  const U8 bytes = hn::BitCast(kU8, (knot * all(0x0202)) + all(0x0100 - first * 0x0202));
+  Entries found;
+  HWY_UNROLL(8)
+  for (std::size_t index = 0; index < found.size(); ++index)
+    found[index] = hn::BitCast(kI16, hn::TableLookupBytes(hn::LoadDup128(kU8, as_u8(&palette.by_channel[index][first])), bytes));
+  return found;
 }
 
 struct Light {
@@ -210,24 +198,38 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
   blend_rows(strip, blended);
   const auto counts = mask_of(strip.lanes);
   std::array<std::uint16_t, kMostRows + 1> listed;
+  std::array<I16, kMostRows + 1> tones;
+  alignas(64) std::array<std::array<std::int16_t, kWordLanes>, kMostRows + 1> places;
   std::size_t count = 0;
   std::uint32_t needed = 0;
+  I16 least = all(kLastKnotTone);
+  I16 most = all(0);
   for (std::size_t row = 0; row < strip.rows; ++row) {
     const std::size_t down = strip.down + (row * strip.row_step);
     const I16 tone = tone_at(blended, down);
     const auto open = hn::And(counts, load(strip.rays + (row * strip.row_words)) < all(kFull));
     const std::uint32_t shows =
         hn::AllFalse(kI16, hn::And(open, hn::And(tone > lamp.too_low, tone < lamp.too_high))) ? 0 : 1;
+    const I16 clamped = hn::Min(hn::Max(tone, all(0)), all(kLastKnotTone));
+    tones[count] = clamped;
+    store(hn::ShiftRight<1>(clamped) & all(~15), places[count].data());
+    least = hn::Min(least, clamped);
+    most = hn::Max(most, clamped);
     listed[count] = row;
     count += shows;
     needed |= shows << (down >> kFractionBits);
   }
+  if (count == 0) return 0;
 
   lamp.shine_on(strip.tones, needed, lights);
-  for (std::size_t index = 0; index < count; ++index) {
+  const auto look_at = [&](std::size_t index, const Entries& found) HWY_ATTR {
+    const I16 between = hn::ShiftLeft<10>(tones[index]) & all(kFull);
+    const auto channel = [&](std::size_t c) HWY_ATTR { return found[2 * c] + times(found[(2 * c) + 1], between); };
+    return std::array{channel(0), channel(1), channel(2), channel(3)};
+  };
+  const auto add = [&](std::size_t index, const std::array<I16,4>& look) HWY_ATTR {
     const std::size_t row = listed[index];
     const std::size_t down = strip.down + (row * strip.row_step);
-    const std::array<I16, 4> look = look_up(palette, tone_at(blended, down));
     const Light& light = lights.rows[down >> kFractionBits];
     std::int16_t* const rays = strip.rays + (row * strip.row_words);
     const I16 opacity = load(rays);
@@ -240,7 +242,17 @@ HWY_INLINE std::size_t shade(const Strip& strip, const Palette& palette, const L
       std::int16_t* const colour = rays + (channel * strip.channel_words);
       store(load(colour) + times(glow, look[channel]) + gleam, colour);
     }
+  };
+#if HWY_TARGET > HWY_AVX3
+  const std::size_t first = std::min(hn::GetLane(hn::MinOfLanes(kI16, hn::IfThenElse(counts, least, all(kLastKnotTone)))) >> 5, 56);
+  if (hn::AllFalse(kI16, hn::And(counts, most > all((32 * first) + 255)))) {
+    for (std::size_t index = 0; index < count; ++index) add(index, look_at(index, entries_near(palette, first, hn::ShiftRight<5>(tones[index]))));
+    return count;
   }
+#endif
+  std::array<std::array<I16,4>, kMostRows> looks;
+  for (std::size_t index = 0; index < count; ++index) looks[index] = look_at(index, entries_at(palette, places[index].data()));
+  for (std::size_t index = 0; index < count; ++index) add(index, looks[index]);
   return count;
 }
 
