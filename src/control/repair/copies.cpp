@@ -18,6 +18,21 @@ bool lists(const Pulls& pulls, NodeId taker, NodeId source, ExtentId extent) {
   return extents != sources->second.end() && extents->second.contains(extent);
 }
 
+// The items of one extent, in a vector that is sorted by `extent_of`. Nearly every search is for the extent
+// of the `last` or for the next, and halving the whole vector for each took a tenth of a simulated repair's
+// time.
+template <class T>
+std::span<const T> items_of(const std::vector<T>& items, ExtentId extent, ExtentId T::* extent_of,
+                            std::size_t& last) {
+  const auto is_before = [&](std::size_t at) { return at < items.size() && items[at].*extent_of < extent; };
+  if (is_before(last)) ++last;
+  if (is_before(last) || (last > 0 && !is_before(last - 1)))
+    last = std::ranges::lower_bound(items, extent, {}, extent_of) - items.begin();
+  std::size_t end = last;
+  while (end < items.size() && items[end].*extent_of == extent) ++end;
+  return std::span(items).subspan(last, end - last);
+}
+
 }  // namespace
 
 ExtentCounts count_by_taker(const Pulls& pulls) {
@@ -68,8 +83,8 @@ Copies::Copies(const catalog::Placed& version, const std::map<NodeId, Holding>& 
 }
 
 Copies::State Copies::state_of(ExtentId extent) const {
-  const auto state = std::ranges::lower_bound(short_, extent, {}, &State::extent);
-  return state != short_.end() && state->extent == extent ? *state : State{extent, all_, all_};
+  const auto found = items_of(short_, extent, &State::extent, last_short_);
+  return found.empty() ? State{extent, all_, all_} : found.front();
 }
 
 const Copies::Move& Copies::move_to(const catalog::Layout& target) const {
@@ -81,7 +96,7 @@ const Copies::Move& Copies::move_to(const catalog::Layout& target) const {
 }
 
 std::span<const Copies::Spare> Copies::spares_of(ExtentId extent) const {
-  return std::ranges::equal_range(spares_, extent, {}, &Spare::first);
+  return items_of(spares_, extent, &Spare::first, last_spare_);
 }
 
 bool Copies::has(NodeId node, ExtentId extent) const {
@@ -93,7 +108,7 @@ bool Copies::has(NodeId node, ExtentId extent) const {
 bool Copies::serves(NodeId node, ExtentId extent) const {
   const std::uint8_t bit = bit_of(placement_->holders(extent), node);
   if (bit != 0) return (state_of(extent).served & bit) != 0;
-  return std::ranges::binary_search(spares_, Spare(extent, node));
+  return std::ranges::count(spares_of(extent), node, &Spare::second) > 0;
 }
 
 std::vector<NodeId> Copies::sound_copies(ExtentId extent) const {

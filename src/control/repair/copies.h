@@ -156,6 +156,8 @@ class Copies {
   std::vector<Spare> spares_;  // Sorted.
   std::set<Spare> spares_at_risk_;
   mutable Move last_move_;
+  mutable std::size_t last_short_ = 0;  // Where the last searches ended.
+  mutable std::size_t last_spare_ = 0;
 };
 
 }  // namespace microtome::control
