@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include <cstring>
+static bool off(const char* n){const char* e=getenv("OFF");return e&&strstr(e,n);}
 namespace microtome::control {
 namespace {
 
@@ -325,8 +327,9 @@ Result<NodeSet> Filler::pull(const Copies& copies, Pulls pulls, std::size_t node
 // nodes. They are safe at once, though, so a younger move gives its place to one that has work for the other
 // nodes.
 Time Filler::end_of_repair_turn(const TakerQueues::Round& round, Time now) const {
-  if (round.is_senior()) return std::max(end_, now + kPatience);
-  return round.leaves_most_idle() && others_wait_() != Waiting::none ? now : end_;
+  if (off("senior") && off("give")) return end_;
+ if (round.is_senior()) return std::max(end_, now + kPatience);
+  return !off("give") && round.leaves_most_idle() && others_wait_() != Waiting::none ? now : end_;
 }
 
 void Filler::note_round(const std::map<NodeId, Transfer>& transfers, Time start) {
@@ -384,7 +387,7 @@ std::optional<NodeId> Filler::straggler(const std::map<NodeId, Transfer>& transf
     const std::size_t at_most = std::min(transfer.total, transfer.done() + kUnseenExtents);
     const double at_best = per_second(at_most * std::max<std::size_t>(round.fills_on(node), 1), time);
     const double usual = std::min(
-        paces[paces.size() / 2], slow_links_.best_pace_beside(transfer.source, node, context_.runtime.now()));
+        paces[paces.size() / 2], off("pace") ? 1e99 : slow_links_.best_pace_beside(transfer.source, node, context_.runtime.now()));
     if (at_best < kStragglerPace * usual && !blames_another(node)) return node;
   }
   return std::nullopt;

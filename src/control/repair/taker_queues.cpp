@@ -7,6 +7,8 @@
 #include <ranges>
 #include <set>
 
+#include <cstring>
+static bool off(const char* n){const char* e=getenv("OFF");return e&&strstr(e,n);}
 namespace microtome::control {
 
 struct TakerQueues::State : std::enable_shared_from_this<State> {
@@ -22,7 +24,7 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
     Duration timeout{};
     wire::Rpc::Done done;
 
-    [[nodiscard]] auto rank() const { return std::tuple(urgency, !viewed, large, round); }
+    [[nodiscard]] auto rank() const { static const bool o=off("order"); return std::tuple(urgency, !viewed, !o && large, o ? 0 : round); }
   };
   struct Sent {
     Urgency urgency{};
@@ -65,7 +67,7 @@ struct TakerQueues::State : std::enable_shared_from_this<State> {
   void send_what_fits(Taker& taker, std::unique_lock<std::mutex> lock) {
     std::list<Fill> due;
     while (!taker.waiting.empty() && taker.has_room_for(taker.waiting.front().urgency)) {
-      due.splice(due.end(), taker.waiting, taker.next());
+      due.splice(due.end(), taker.waiting, off("order") ? taker.waiting.begin() : taker.next());
       const Fill& fill = due.back();
       MT_CHECK(!taker.sent.contains(fill.round));
       taker.sent[fill.round] = {fill.urgency, fill.large, fill.source, runtime.now()};
