@@ -50,9 +50,22 @@ The late failures of 902 were [a bug, now fixed](../bugs/a-new-catalogs-election
 **The fourth promise has its old sentence again.** This release had added that the 2 s run from a busy cluster's last sign of life. But 0.7.2 waited in the same cases, for the same 30 s, and listed the two in which that breaks the promise as known issues.
 Only the error after 30 s has changed, from `unavailable` to `overloaded`. The added words would have excused those two bugs and the one above. The two keep their rows and their expected failures.
 
+## After the last fixes
+
+These ran once each on 5efeec20, with new seeds and TLS, and **passed every check**. The guest's load was 5 to 12, but the five cores were still saturated.
+
+| Seed | What it had | Faults | Exact slices | Views | Confirmed marks |
+|---|---|---|---|---|---|
+| 940 | Ten nodes, cubes of both releases, turns, a class, slow machines and `--plant` | 13 | 22,501 | 402 | 221 |
+| 941 | Power cuts | 7 | 8,330 | 185 | 113 |
+| 942 | The upgrade, and the backup of 0.7.2 | | 18,026 reads of all kinds, of which none failed | | |
+
+No open of 940 failed, so its faults did not test the limit of 2 s on opens. In 941, 52 failed, all in time.
+The fifth promise needs a quiet machine, and [was measured apart](../../docs/performance.md#beside-slow-clients).
+
 ## The release
 
-**The upgrade** was run twice, on six nodes with TLS, one node at a time. None of 20,724 and 18,665 reads failed, and all were exact. Fifteen scans that nobody changed kept their descriptions and two levels of voxels.
+**The upgrade** was run twice before that, on six nodes with TLS, one node at a time. None of 20,724 and 18,665 reads failed, and all were exact. Fifteen scans that nobody changed kept their descriptions and two levels of voxels.
 So did their copies from a backup of 0.7.2, in a new cluster. Three deleted versions came back. Commands and the gateway were 0.7.2's during the roll, but the Python clients were new.
 
 **`./run demo`** passed in a fresh clone of 03d532e4. It ran without a network, so its three Debian packages were unpacked first, and the compiler's cache was warm.
@@ -81,4 +94,4 @@ The checker read every change to an existing test, and the changes to `src/contr
 | The simulated site | **Kinder.** With slow machines, each viewer now starts out knowing the stolen time of 60% of the nodes, which the code calls a guess. No test sets that option, but simulated figures do |
 | `Courtesy.*` | As exact, for a least rate of repair of 56 MB/s in place of 40 |
 | `View.PresetsFollowHounsfieldUnitsOrElseTheWindow` | A maximum's white may now lie at twice the window's top, which is the feature. Three exact values were added |
-| The tests of the hot list | Deleted with it |
+| The tests of the hot list | Deleted with it. Its removal also stopped `cache.drop` from emptying the cache, which 9a597f7f mended without a test of its own. Nothing else had depended on it |
